@@ -20,7 +20,7 @@ from benchmarks.harness.output import print_progress, print_result
 from expunge.cli.comparisons import measure_dropout, score_ensembles, tune_unsharded_model
 from expunge.cli.local_training import train_voters
 from expunge.config import EnsembleConfig, ModelConfig, TrainingSpecification
-from expunge.data.synthetic import SyntheticData
+from expunge.files.synthetic import SyntheticData
 from expunge.models.ensemble import create_ensemble
 from expunge.models.metrics import compute_metrics
 

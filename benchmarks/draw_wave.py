@@ -6,8 +6,8 @@ from pathlib import Path
 import msgspec
 
 from expunge.config import ErasureConfig
-from expunge.control.planning.chart import draw_wave
-from expunge.control.planning.simulation import Timeline
+from expunge.planning.chart import draw_wave
+from expunge.planning.simulation import Timeline
 
 
 def main() -> None:

@@ -24,7 +24,7 @@ from expunge.api import ClusterStatus
 from expunge.cluster.deployment import resolve_local_deployment
 from expunge.cluster.temporary import TemporaryCluster
 from expunge.config import ProcessSettings
-from expunge.control.admission import MAX_ENTRY_ERASURES, MAX_UNFINISHED_ERASURES
+from expunge.control.leader.admission import MAX_ENTRY_ERASURES, MAX_UNFINISHED_ERASURES
 from expunge.services.gateway.erasure_requests import ErasureTargets, create_requests
 from expunge.services.leader_client import LeaderClient
 from expunge.transport.rpc import RpcPool

@@ -12,7 +12,7 @@ import numpy as np
 import pyarrow as pa
 
 from expunge.config import EnsembleConfig, ModelConfig, TrainingSpecification
-from expunge.data.synthetic import SyntheticData
+from expunge.files.synthetic import SyntheticData
 from expunge.models.arrow_inputs import get_inputs
 from expunge.models.base import select_inputs
 from expunge.models.ensemble import create_ensemble

@@ -30,17 +30,17 @@ from expunge import formats
 from expunge.cluster.deployment import resolve_local_deployment
 from expunge.cluster.temporary import TemporaryCluster
 from expunge.config import ProcessSettings
-from expunge.control.state import HEADER_KEY, HeaderRecord, encode_shard_indexes
-from expunge.control.write_batch import Changes
-from expunge.data.keys import compute_key_fingerprint
+from expunge.control.state.entities import HEADER_KEY, HeaderRecord, encode_shard_indexes
+from expunge.control.state.write_batch import Changes
+from expunge.data.tombstones.keys import compute_key_fingerprint
 from expunge.errors import UnavailableError
 from expunge.format_versions import LEDGER_ENTRY_FORMAT
 from expunge.services.tombstone_follower import TombstoneFollower
-from expunge.storage.commit_log import CommitLog, read_position
-from expunge.storage.ledger import Ledger, create_entry_item, get_entry_head, paginate_erasures
-from expunge.storage.ledger_check import VERIFIED_SEQUENCE_KEY
-from expunge.storage.ledger_protocol import LedgerItem, create_item
-from expunge.storage.metadata_backends import open_metadata_store
+from expunge.storage.ledger.check import VERIFIED_SEQUENCE_KEY
+from expunge.storage.ledger.client import Ledger, create_entry_item, get_entry_head, paginate_erasures
+from expunge.storage.ledger.protocol import LedgerItem, create_item
+from expunge.storage.metadata.backends import open_metadata_store
+from expunge.storage.metadata.commit_log import CommitLog, read_position
 from expunge.transport.rpc import RpcPool
 
 CONFIG_TEXT = 'model.name = "logistic"\n[training]\nslots_per_node = 1\n[cluster]\nledger_archive = "none"'

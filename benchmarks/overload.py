@@ -43,8 +43,8 @@ from benchmarks.prediction_load import list_predictor_urls
 from expunge import Client
 from expunge.api import MAX_PREDICT_INPUTS, MAX_TEXT_BYTES
 from expunge.cli.scoring import score_records
-from expunge.data.synthetic import SyntheticData
 from expunge.errors import ExpungeError
+from expunge.files.synthetic import SyntheticData
 
 # The fields of the profile, by scenario.
 SCENARIOS = {

@@ -21,7 +21,7 @@ from benchmarks.harness.load import summarize_requests
 from benchmarks.harness.output import print_result
 from benchmarks.harness.profiles import create_parser, create_profile
 from benchmarks.harness.wave import create_prediction_load
-from expunge.data.synthetic import SyntheticData
+from expunge.files.synthetic import SyntheticData
 
 OPTION_NAMES = (
     "seed",

@@ -24,7 +24,7 @@ from benchmarks.harness.real_text import READERS, Split, read_dataset, split_dat
 from benchmarks.peers.environments import install_environment
 from expunge.cli.comparisons import measure_dropout
 from expunge.config import Aggregation, EnsembleConfig, ModelConfig, TrainingSpecification
-from expunge.data.records import validate_records
+from expunge.data.records.schema import validate_records
 from expunge.models.base import pack_texts
 from expunge.models.ensemble import create_ensemble
 from expunge.models.metrics import compute_decision_metrics, compute_metrics

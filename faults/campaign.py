@@ -13,10 +13,10 @@ from pathlib import Path
 import numpy as np
 
 from expunge import AsyncClient
-from expunge.control.quorum import MIN_MEMBER_COUNT
+from expunge.control.quorum.changes import MIN_MEMBER_COUNT
 from expunge.errors import ExpungeError
 from expunge.services.store.options import StoreOptions
-from expunge.storage.ledger_protocol import MAX_PAGE_ITEMS
+from expunge.storage.ledger.protocol import MAX_PAGE_ITEMS
 from faults.backends import Backend
 from faults.checks.facts import CLOCK_TOLERANCE_SECONDS
 from faults.cluster import Cluster, Node, read_prefix_name

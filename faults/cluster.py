@@ -23,11 +23,11 @@ from expunge.cluster.credentials import generate_secrets, write_secrets
 from expunge.cluster.ports import is_listening, reserve_ports
 from expunge.cluster.process_group import ProcessGroup
 from expunge.config import PORTS_PER_NODE, NodeConfig, Service, load_config
-from expunge.control.grantor import RenewLease
-from expunge.control.membership import MemberRecord
+from expunge.control.nodes.membership import MemberRecord
+from expunge.control.quorum.grantor import RenewLease
 from expunge.errors import ExpungeError
 from expunge.protocol import GetErasures
-from expunge.storage.ledger_protocol import ReadItems
+from expunge.storage.ledger.protocol import ReadItems
 from expunge.storage.quorum_view import QUORUM_FILE_NAME, read_quorum_file
 from expunge.transport.rpc import RpcPool
 from faults import namespaces
@@ -285,7 +285,7 @@ class Cluster:
         """Return the members by the newest record on any disk."""
         contents = (read_quorum_file(node.disk_directory / QUORUM_FILE_NAME) for node in self.nodes)
         quorum = max((item.quorum for item in contents if item), key=lambda quorum: quorum.generation, default=None)
-        members = quorum.members if quorum else load_config(self.config_path).cluster.list_founding_members()
+        members = quorum.members if quorum else load_config(self.config_path).cluster.list_initial_members()
         return [node for node in self.nodes if node.config in members]
 
     def list_zone_nodes(self, node: Node) -> list[Node]:

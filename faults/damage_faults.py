@@ -10,7 +10,7 @@ from pathlib import Path
 
 import psutil
 
-from expunge.data.object_kinds import ObjectKind, get_object_kind
+from expunge.data.objects.object_kinds import ObjectKind, get_object_kind
 from expunge.services.tombstone_follower import MAX_PRIVATE_TOMBSTONES
 from faults.cluster import Node, signal_processes
 from faults.injection import FaultKind, FaultMissedError, Target

@@ -13,7 +13,7 @@ import numpy as np
 from msgspec import Struct
 
 from expunge.api import ErasureInfo
-from expunge.catalog import FOUNDING_ENSEMBLE_NAME
+from expunge.catalog import DEFAULT_ENSEMBLE_NAME
 from expunge.config import Config
 from expunge.privacy.bodies import ReceiptRequest
 
@@ -93,7 +93,7 @@ class PredictCall(Call, kw_only=True):
     voting_shards: int = 0
     # The request named `ensemble`. Otherwise that is the name in the reply, if there was one.
     is_shadow: bool = False
-    ensemble: str = FOUNDING_ENSEMBLE_NAME
+    ensemble: str = DEFAULT_ENSEMBLE_NAME
 
     def get_record_indexes(self) -> np.ndarray:
         return np.frombuffer(self.record_indexes, np.uint32)
@@ -126,7 +126,7 @@ class StatusCall(Call, kw_only=True):
     is_settled: bool = False
     # By shard index; None for a shard that does not vote.
     model_digests: list[str | None] = []
-    ensemble: str = FOUNDING_ENSEMBLE_NAME
+    ensemble: str = DEFAULT_ENSEMBLE_NAME
 
 
 class Export(Event):

@@ -3,11 +3,11 @@
 import msgspec
 from msgspec.structs import replace
 
-from expunge.catalog import CLUSTER_WIDE_KEYS, FOUNDING_ENSEMBLE_NAME
+from expunge.catalog import CLUSTER_WIDE_KEYS, DEFAULT_ENSEMBLE_NAME
 from expunge.config import Config, TrainingSpecification
 
 SECOND_LAYOUT_PREFIX = "second"
-LAYOUT_PREFIXES = (FOUNDING_ENSEMBLE_NAME, SECOND_LAYOUT_PREFIX)
+LAYOUT_PREFIXES = (DEFAULT_ENSEMBLE_NAME, SECOND_LAYOUT_PREFIX)
 
 
 def get_specification(config: Config, ensemble_name: str) -> TrainingSpecification:

@@ -13,7 +13,7 @@ from functools import partial
 
 from expunge.catalog import MAX_ENSEMBLE_COUNT
 from expunge.cluster.credentials import read_secrets
-from expunge.control.quorum import MIN_MEMBER_COUNT
+from expunge.control.quorum.changes import MIN_MEMBER_COUNT
 from expunge.errors import ConflictError, InvalidInputError, NotFoundError, UnavailableError
 from faults.cluster import Node
 from faults.commands import CommandError, run_command

@@ -27,9 +27,9 @@ from expunge.cli.bulk_ingest import send_tables
 from expunge.cluster.credentials import read_secrets
 from expunge.cluster.deployment import load_cluster_config
 from expunge.config import Config, Secrets
-from expunge.data.synthetic import SyntheticData
 from expunge.errors import ExpungeError
-from expunge.storage.etcd_connection import get_managed_url, issue_managed_credentials
+from expunge.files.synthetic import SyntheticData
+from expunge.storage.metadata.etcd_connection import get_managed_url, issue_managed_credentials
 
 WINDOW_SECONDS = 10
 _SDK_PREDICTIONS_PER_SECOND = 500
@@ -73,7 +73,7 @@ def _run_sdk_client(urls: list[str], token: str, seconds: float, texts: list[str
 
 async def _watch_leaders(config: Config, secrets: Secrets, seconds: float) -> list[tuple[float, str, str]]:
     """Return samples of the Unix time, the controllers' leader and etcd's leader."""
-    nodes, samples, end_time = config.cluster.list_founding_members(), [], time.time() + seconds
+    nodes, samples, end_time = config.cluster.list_initial_members(), [], time.time() + seconds
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.check_hostname = False
     authority, certificate, key = issue_managed_credentials(nodes[0], secrets)

@@ -18,8 +18,8 @@ import msgspec
 import psutil
 
 from expunge.api import MAX_ERASURE_IDS, MAX_PREDICT_INPUTS
-from expunge.control.admission import MAX_UNFINISHED_ERASURES
 from expunge.control.ingest import MAX_TOTAL_BATCHES
+from expunge.control.leader.admission import MAX_UNFINISHED_ERASURES
 from faults.cluster import signal_processes
 from faults.flood import Flood, FloodResult
 from faults.injection import FaultKind, Target, freeze_processes

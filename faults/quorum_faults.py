@@ -7,7 +7,7 @@ import time
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 
-from expunge.control.quorum import MAX_MEMBER_COUNT, MIN_MEMBER_COUNT
+from expunge.control.quorum.changes import MAX_MEMBER_COUNT, MIN_MEMBER_COUNT
 from expunge.errors import InvalidInputError, UnavailableError
 from faults.cluster import Node
 from faults.injection import (

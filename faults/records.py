@@ -13,7 +13,7 @@ import numpy as np
 import pyarrow as pa
 
 from expunge.config import EnsembleConfig, TrainingSpecification
-from expunge.data.placement import compute_shard_indexes
+from expunge.data.records.placement import compute_shard_indexes
 from expunge.models.base import pack_texts
 from expunge.models.registry import load_model
 from faults.history import History, Record

@@ -9,7 +9,7 @@ from functools import partial
 from pathlib import Path
 
 from expunge.api import ClusterStatus
-from expunge.control.quorum import MIN_MEMBER_COUNT
+from expunge.control.quorum.changes import MIN_MEMBER_COUNT
 from faults.clients import RETRY_DELAY_SECONDS
 from faults.cluster import Node
 from faults.history import Restore

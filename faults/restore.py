@@ -8,11 +8,11 @@ from collections.abc import AsyncIterator, Iterable
 from contextlib import ExitStack, asynccontextmanager
 from pathlib import Path
 
-from expunge.data.batches import decode_shard_range, has_revision_format
-from expunge.data.object_kinds import PARTIAL_COPY_GROUP
+from expunge.data.objects.batches import decode_shard_range, has_revision_format
+from expunge.data.objects.object_kinds import PARTIAL_COPY_GROUP
 from expunge.formats import EPOCH_SHIFT
-from expunge.storage.objects import compute_digest
-from expunge.storage.partial_copies import split_partial_copy
+from expunge.storage.objects.interface import compute_digest
+from expunge.storage.objects.partial_copies import split_partial_copy
 from faults.cluster import Backup, Cluster
 from faults.commands import CommandError, interrupt_command, run_command
 from faults.disk_search import decode_file

@@ -55,7 +55,8 @@ def test_links_lead_to_existing_files_and_headings(page):
     assert [link for link in links if not is_valid_link(path, link)] == []
 
 
-@pytest.mark.parametrize("page", PAGES)
+# A journal entry names the files of its own time.
+@pytest.mark.parametrize("page", [page for page in PAGES if not page.startswith("journal/")])
 def test_named_files_and_tests_exist(page):
     assert list_missing_paths((REPOSITORY_DIRECTORY / page).read_text()) == []
 
@@ -68,7 +69,7 @@ def test_documents_that_the_source_names_exist():
 
 
 def test_missing_targets_are_detected():
-    text = "`control/absent.py`, `control/purge.py`, tests/conftest.py::test_absent and `docs/absent.md`."
+    text = "`control/absent.py`, `control/erasure/purge.py`, tests/conftest.py::test_absent and `docs/absent.md`."
     assert list_missing_paths(text) == ["control/absent.py", "tests/conftest.py::test_absent", "docs/absent.md"]
     assert not is_valid_link(REPOSITORY_DIRECTORY / "README.md", "docs/reference.md#absent")
 

@@ -8,7 +8,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from benchmarks.harness.profiles import Profile
-from expunge.data.synthetic import SyntheticData
+from expunge.files.synthetic import SyntheticData
 
 MAX_INDIVIDUAL_ERASURES = 20_000
 

@@ -6,8 +6,8 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
-from expunge.control.planning.recommendation import recommend_id_block_size
-from expunge.data.synthetic import FULL_USER_COUNT
+from expunge.files.synthetic import FULL_USER_COUNT
+from expunge.planning.recommendation import recommend_id_block_size
 
 SLOW_SHARD_SECONDS = 253
 
@@ -56,7 +56,7 @@ class Profile:
     wave_size: int = define_option(5000, "accounts in a wave")
     bulk_requests: int = define_option(10, "number of requests that carry a wave")
     single_rate: float = define_option(0, "above 0, send one request for each account, at this rate a second")
-    lone_rate: float = define_option(2, "individual erasures a second")
+    individual_rate: float = define_option(2, "individual erasures a second")
     ingest_rate: float = define_option(500, "live records a second")
     day_seconds: float = define_option(0, "duration of an ordinary day before the first wave; half is measured")
     quiet_seconds: float = define_option(3, "measured time before each wave")
@@ -150,7 +150,7 @@ PROFILES = {
         slots_per_node=16,
         min_slice_seconds=SLOW_SHARD_SECONDS / 36,
         single_rate=50_000 / 60,
-        lone_rate=3000 / 86_400,
+        individual_rate=3000 / 86_400,
         ingest_rate=1,
         quiet_seconds=10,
         timeout_seconds=7200,

@@ -146,7 +146,9 @@ class WaveRun:
                     tasks.create_task(repeat_at_rate(self._ingest_records, ingest_rate, stop_requests))
                     if self._day_seconds:
                         await self._measure_ordinary_day(tasks)
-                    tasks.create_task(repeat_at_rate(self._erase_individual_user, profile.lone_rate, stop_requests))
+                    tasks.create_task(
+                        repeat_at_rate(self._erase_individual_user, profile.individual_rate, stop_requests)
+                    )
                     await asyncio.sleep(WARM_UP_SECONDS + profile.quiet_seconds - SCRAPE_LEAD_SECONDS)
                     if profile.wave_period_seconds:
                         await asyncio.sleep(-(time.time() + SCRAPE_LEAD_SECONDS) % profile.wave_period_seconds)

@@ -11,7 +11,7 @@ from pathlib import Path
 from benchmarks.harness.clusters import Endpoints
 from benchmarks.harness.profiles import Profile
 from expunge.cluster.process_group import ProcessGroup
-from expunge.control.planning.workers import READ_DEADLINE_SHARE
+from expunge.planning.workers import READ_DEADLINE_SHARE
 
 AUTOSCALER_PATH = Path(__file__).resolve().parents[2] / "examples" / "autoscale_workers.py"
 MACHINE_COUNT = 3

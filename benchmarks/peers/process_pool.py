@@ -24,8 +24,8 @@ from benchmarks.harness.output import print_result
 from benchmarks.harness.profiles import create_parser, create_profile
 from expunge.cli.comparisons import score_ensembles
 from expunge.config import Config
-from expunge.data import placement
-from expunge.data.synthetic import SyntheticData
+from expunge.data.records import placement
+from expunge.files.synthetic import SyntheticData
 from expunge.models.arrow_inputs import get_inputs
 from expunge.models.conformance import train_slices
 from expunge.models.ensemble import create_ensemble

@@ -30,8 +30,8 @@ from benchmarks.harness.profiles import Profile, create_parser, create_profile
 from benchmarks.peers import retraining_worker
 from benchmarks.peers.environments import install_environment
 from expunge.config import EnsembleConfig
-from expunge.data import placement
-from expunge.data.synthetic import SyntheticData
+from expunge.data.records import placement
+from expunge.files.synthetic import SyntheticData
 from expunge.models.arrow_inputs import get_inputs
 from expunge.models.metrics import compute_metrics
 

@@ -88,12 +88,12 @@ class Kernels:
     """Expunge's model alone, on packed text, without checkpoints, replication or commits."""
 
     def __init__(self, model_name: str) -> None:
-        from expunge.cluster.founding import load_founding_config
+        from expunge.cluster.defaults import load_initial_config
         from expunge.models.base import Texts
         from expunge.models.registry import load_model
 
         self._texts_class = Texts
-        self._model = load_model(load_founding_config(None, model_name).get_specification())
+        self._model = load_model(load_initial_config(None, model_name).get_specification())
 
     def read_texts(self, shard: Path) -> object:
         return self._texts_class(np.load(f"{shard}.data.npy"), np.load(f"{shard}.offsets.npy"))

@@ -29,10 +29,10 @@ from benchmarks.harness.profiles import Profile, create_parser, create_profile
 from benchmarks.harness.verification import compute_scores
 from benchmarks.peers import launchers
 from benchmarks.peers.launchers import Launch, Server
-from expunge.cluster.founding import load_founding_config
+from expunge.cluster.defaults import load_initial_config
 from expunge.cluster.temporary import TemporaryCluster
 from expunge.config import EnsembleConfig, TrainingSpecification
-from expunge.data.synthetic import SyntheticData
+from expunge.files.synthetic import SyntheticData
 from expunge.models.weights import encode_weights
 from expunge.training.audit import train_records
 
@@ -126,7 +126,7 @@ def main() -> None:
     messages = synthetic.generate_held_out(profile.message_count)["text"].to_pylist()
     specification = TrainingSpecification(
         EnsembleConfig(profile.shards, aggregation="count_weighted" if profile.model == "subword" else "mean_logit"),
-        load_founding_config(None, profile.model).model,
+        load_initial_config(None, profile.model).model,
     )
     voters = train_records(table, specification)
     expected_scores = compute_scores(specification, voters, messages[:64])

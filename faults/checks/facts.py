@@ -11,7 +11,7 @@ import numpy as np
 import pyarrow as pa
 
 from expunge.api import ErasureInfo
-from expunge.data.placement import compute_shard_indexes
+from expunge.data.records.placement import compute_shard_indexes
 from expunge.privacy.bodies import SignedReceipt
 from faults.history import (
     DiskDeclaration,

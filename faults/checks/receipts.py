@@ -13,7 +13,7 @@ import numpy as np
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat, load_pem_public_key
 
-from expunge.catalog import FOUNDING_ENSEMBLE_NAME
+from expunge.catalog import DEFAULT_ENSEMBLE_NAME
 from expunge.privacy.bodies import ErasureReceipt, Receipt
 from faults.checks.erasures import MatchBounds, can_lack_counts
 from faults.checks.facts import CLOCK_TOLERANCE_SECONDS, Facts, Violation
@@ -57,7 +57,7 @@ class ReceiptChecker:
             call.version: call.model_digests for call in facts.history.select_events(StatusCall) if call.status == 200
         }
         self._retained_indexes = {
-            facts.get_shard_indexes(FOUNDING_ENSEMBLE_NAME)[index]: index for index in np.flatnonzero(facts.is_retained)
+            facts.get_shard_indexes(DEFAULT_ENSEMBLE_NAME)[index]: index for index in np.flatnonzero(facts.is_retained)
         }
         self._public_keys = [load_pem_public_key(key.pem.encode()) for key in facts.history.select_events(PublicKey)]
 
@@ -127,7 +127,7 @@ class ReceiptChecker:
         if part.matched_records not in (None, max(totals, default=0)):
             yield "matched_records"
         for shard in part.shards:
-            shard_indexes = facts.get_shard_indexes(shard.ensemble or FOUNDING_ENSEMBLE_NAME)
+            shard_indexes = facts.get_shard_indexes(shard.ensemble or DEFAULT_ENSEMBLE_NAME)
             indexes = [index for _, indexes in targets for index in indexes if shard_indexes[index] == shard.index]
             min_count, max_count = self._bounds.compute_bounds(indexes, call.replied_at)
             if len(names) > 1:
@@ -148,10 +148,10 @@ class ReceiptChecker:
         """With one ensemble, all of the users' shards are listed. With several, one without a match may be omitted."""
         facts = self._facts
         if not facts.has_ensembles:
-            expected_indexes = np.unique(facts.compute_shard_indexes(user_ids, FOUNDING_ENSEMBLE_NAME)).tolist()
+            expected_indexes = np.unique(facts.compute_shard_indexes(user_ids, DEFAULT_ENSEMBLE_NAME)).tolist()
             return [shard.index for shard in part.shards] == expected_indexes
         return all(
-            shard.index in facts.compute_shard_indexes(user_ids, shard.ensemble or FOUNDING_ENSEMBLE_NAME)
+            shard.index in facts.compute_shard_indexes(user_ids, shard.ensemble or DEFAULT_ENSEMBLE_NAME)
             for shard in part.shards
         )
 
@@ -167,7 +167,7 @@ class ReceiptChecker:
             return False
         if not check.could_include_user and any(map(is_trained.get, facts.user_record_indexes[user_id])):
             return False
-        (shard_index,) = facts.compute_shard_indexes([user_id], FOUNDING_ENSEMBLE_NAME)
+        (shard_index,) = facts.compute_shard_indexes([user_id], DEFAULT_ENSEMBLE_NAME)
         # None if neither a prediction nor a status shows it.
         is_voting = is_trained.get(self._retained_indexes[shard_index])
         if facts.has_ensembles:

@@ -13,7 +13,7 @@ import numpy as np
 import pyarrow as pa
 
 from expunge.api import MAX_INGEST_RECORDS
-from expunge.data.json_records import decode_json_records
+from expunge.data.records.json_records import decode_json_records
 from expunge.models.base import Weights, pack_texts
 from expunge.models.ensemble import create_ensemble
 from expunge.models.weights import compute_weights_digest

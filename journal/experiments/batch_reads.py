@@ -12,16 +12,16 @@ import msgspec
 import uvloop
 
 from expunge.config import EnsembleConfig
-from expunge.data.batches import encode_batch
-from expunge.data.json_records import decode_json_records
-from expunge.data.synthetic import SyntheticData
-from expunge.data.tombstones import TombstoneIndex
+from expunge.data.objects.batches import encode_batch
+from expunge.data.records.json_records import decode_json_records
+from expunge.data.tombstones.index import TombstoneIndex
+from expunge.files.synthetic import SyntheticData
 from expunge.formats import LedgerHead
 from expunge.protocol import IngestAttempt
 from expunge.services.gateway.batch_placement import BatchPlacement
 from expunge.services.store.options import StoreOptions
-from expunge.storage.local_objects import LocalObjects
-from expunge.storage.object_protocol import ObjectRange
+from expunge.storage.objects.local_objects import LocalObjects
+from expunge.storage.objects.protocol import ObjectRange
 from tests.support.store_cluster import run_store_cluster
 
 ENSEMBLE = EnsembleConfig(shard_count=1024)

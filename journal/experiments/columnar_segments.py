@@ -1,4 +1,4 @@
-"""Rejected alternative to src/expunge/data/segments.py: a segment format that is not Parquet.
+"""Rejected alternative to src/expunge/data/objects/segments.py: a segment format that is not Parquet.
 
 Layout: the size of the header (uint32), the header (MessagePack), and the blocks that it lists. Texts, features and
 record hashes are stored as they lie in memory, so a retrain decodes them without a copy. Each distinct user hash is
@@ -15,8 +15,7 @@ import pyarrow as pa
 from blake3 import blake3
 
 from expunge.config import EnsembleConfig
-from expunge.data.batches import get_batch_schema
-from expunge.data.columns import (
+from expunge.data.kernels.columns import (
     HASH_TYPE,
     create_hash_column,
     get_contiguous_array,
@@ -24,8 +23,9 @@ from expunge.data.columns import (
     get_packed_values,
     get_validity,
 )
-from expunge.data.packed_integers import pack_integers, unpack_integers, unpack_offsets
-from expunge.data.records import TIMESTAMP_TYPE
+from expunge.data.kernels.packed_integers import pack_integers, unpack_integers, unpack_offsets
+from expunge.data.objects.batches import get_batch_schema
+from expunge.data.records.schema import TIMESTAMP_TYPE
 from expunge.errors import InvariantError
 from expunge.format_versions import SEGMENT_FORMAT
 from expunge.formats import ByteRange, Message

@@ -18,7 +18,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 
 from benchmarks.harness.clusters import Endpoints, import_tables
 from expunge.cluster.temporary import EXPUNGE_COMMAND, TemporaryCluster
-from expunge.data.synthetic import SyntheticData
+from expunge.files.synthetic import SyntheticData
 
 ROUND_COUNT = 3
 

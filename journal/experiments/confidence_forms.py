@@ -11,13 +11,13 @@ import numpy as np
 
 from expunge.cli.record_partition import RecordPartition
 from expunge.config import EnsembleConfig, ModelConfig, TrainingSpecification
-from expunge.data.placement import (
+from expunge.data.records.placement import (
     compute_record_hashes,
     compute_shard_indexes,
     compute_slice_indexes,
     split_into_slices,
 )
-from expunge.data.synthetic import SyntheticData
+from expunge.files.synthetic import SyntheticData
 from expunge.models.arrow_inputs import get_inputs
 from expunge.models.metrics import compute_metrics
 from expunge.models.registry import load_model

@@ -11,7 +11,7 @@ import numpy as np
 
 from benchmarks.harness.real_text import READERS, read_dataset, split_dataset
 from expunge.config import EnsembleConfig, ModelConfig, TrainingSpecification
-from expunge.data.records import validate_records
+from expunge.data.records.schema import validate_records
 from expunge.models.base import Weights, pack_texts
 from expunge.models.metrics import compute_metrics
 from expunge.models.registry import load_model

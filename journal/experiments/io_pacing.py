@@ -13,8 +13,8 @@ import time
 import numpy as np
 
 from expunge.services.store.io_scheduler import IoScheduler
-from expunge.storage.durability import replace_files
-from expunge.storage.io_classes import IoClass
+from expunge.storage.disk.durability import replace_files
+from expunge.storage.objects.io_classes import IoClass
 
 
 def measure_small_writes(path: str, seconds: float) -> list[float]:

@@ -20,14 +20,14 @@ import numpy as np
 import pyarrow as pa
 
 from expunge.config import ModelConfig, NodeConfig, TrainingSpecification
-from expunge.data.records import validate_records
-from expunge.data.synthetic import SyntheticData
+from expunge.data.records.schema import validate_records
+from expunge.files.synthetic import SyntheticData
 from expunge.formats import ObjectReference
 from expunge.models.registry import load_model
 from expunge.services import object_access
 from expunge.services.trainer.segment_patches import SegmentPatcher
-from expunge.storage.local_objects import LocalObjects
-from expunge.storage.objects import compute_digest
+from expunge.storage.objects.interface import compute_digest
+from expunge.storage.objects.local_objects import LocalObjects
 from expunge.training.jobs import run_job
 from expunge.training.objects import create_completed_future
 from expunge.training.slice_training import train_table

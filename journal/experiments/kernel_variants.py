@@ -12,8 +12,8 @@ import numpy as np
 import pyarrow as pa
 from blake3 import blake3
 
-from expunge.data.records import validate_records
-from expunge.data.synthetic import SyntheticData
+from expunge.data.records.schema import validate_records
+from expunge.files.synthetic import SyntheticData
 from expunge.models.arrow_inputs import get_inputs
 from expunge.models.character_table import CHARACTER_TABLE
 from expunge.models.incremental import create_row_bitmap

@@ -32,7 +32,7 @@ PROFILE = Profile(
     scale=0.003,
     shapes=("uniform",),
     rate=2000,
-    lone_rate=0,
+    individual_rate=0,
     ingest_rate=0,
     timeout_seconds=150,
 )

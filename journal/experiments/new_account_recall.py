@@ -16,7 +16,7 @@ from benchmarks.harness.dataset import Dataset, match_users
 from benchmarks.harness.profiles import PROFILES
 from benchmarks.harness.verification import compute_scores
 from expunge.config import Config
-from expunge.data.placement import compute_shard_indexes
+from expunge.data.records.placement import compute_shard_indexes
 from expunge.training.audit import train_records
 
 profile = dataclasses.replace(PROFILES["slow"], shapes=("new",), placement="id_block")

@@ -19,9 +19,9 @@ from benchmarks.harness.dataset import Dataset
 from benchmarks.harness.profiles import PROFILES
 from expunge.config import EnsembleConfig
 from expunge.control import scheduler
-from expunge.control.planning.simulation import Simulation
-from expunge.control.planning.workload import SECONDS_PER_DAY, Layout, Population, Request, Workload
-from expunge.data.placement import compute_shard_indexes, compute_slice_indexes
+from expunge.data.records.placement import compute_shard_indexes, compute_slice_indexes
+from expunge.planning.simulation import Simulation
+from expunge.planning.workload import SECONDS_PER_DAY, Layout, Population, Request, Workload
 
 TARGET_SECONDS = 210
 LAST_SLICE = 35

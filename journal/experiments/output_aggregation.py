@@ -13,8 +13,8 @@ import numpy as np
 
 from expunge.cli.record_partition import RecordPartition
 from expunge.config import EnsembleConfig, ModelConfig, TrainingSpecification
-from expunge.data.placement import compute_shard_indexes
-from expunge.data.synthetic import SyntheticData
+from expunge.data.records.placement import compute_shard_indexes
+from expunge.files.synthetic import SyntheticData
 from expunge.models.arrow_inputs import get_inputs
 from expunge.models.metrics import compute_metrics
 from expunge.models.registry import load_model

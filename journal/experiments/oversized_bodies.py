@@ -10,8 +10,8 @@ import pyarrow as pa
 
 from expunge.api import MAX_JSON_BODY_BYTES, ErasureBody
 from expunge.config import EnsembleConfig
-from expunge.data.arrow_records import decode_arrow_records
-from expunge.data.json_records import decode_json_records
+from expunge.data.records.arrow_records import decode_arrow_records
+from expunge.data.records.json_records import decode_json_records
 from expunge.services.gateway.erasure_requests import normalize_targets
 from expunge.services.gateway.http import decode_body
 from expunge.services.predictor.predict_route import create_predict_handler

@@ -12,8 +12,8 @@ import uvloop
 from expunge import AsyncClient
 from expunge.cli.bulk_ingest import send_tables
 from expunge.cluster.temporary import TemporaryCluster
-from expunge.data.synthetic import SyntheticData
 from expunge.errors import ExpungeError
+from expunge.files.synthetic import SyntheticData
 
 FAULT_SECONDS = 10
 

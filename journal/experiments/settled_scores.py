@@ -25,7 +25,7 @@ from benchmarks.harness.profiles import Profile
 from benchmarks.harness.verification import compute_scores
 from expunge.cluster.temporary import TemporaryCluster
 from expunge.config import Config, EnsembleConfig
-from expunge.data.synthetic import SyntheticData
+from expunge.files.synthetic import SyntheticData
 from expunge.training.audit import train_records
 
 profile = Profile(shards=1024)

@@ -11,7 +11,7 @@ import numpy as np
 import pyarrow as pa
 
 from expunge.config import EnsembleConfig, TrainingSpecification
-from expunge.data.placement import (
+from expunge.data.records.placement import (
     compute_record_hashes,
     compute_shard_indexes,
     compute_slice_indexes,
@@ -19,7 +19,7 @@ from expunge.data.placement import (
     order_distinct_records,
     split_into_slices,
 )
-from expunge.data.synthetic import SyntheticData
+from expunge.files.synthetic import SyntheticData
 from expunge.models.arrow_inputs import get_inputs
 from expunge.models.ensemble import create_ensemble
 from expunge.models.metrics import compute_metrics

@@ -22,12 +22,12 @@ from expunge import formats, protocol
 from expunge.cluster.credentials import generate_secrets
 from expunge.cluster.ports import reserve_ports
 from expunge.config import ClusterConfig, Config, NodeConfig, ProcessSettings
-from expunge.data.shard_manifest import CheckpointEntry, ShardManifest
+from expunge.data.objects.shard_manifest import CheckpointEntry, ShardManifest
 from expunge.services.identity import create_identity
 from expunge.services.store.concurrency import run_for_each
-from expunge.storage.ledger import Ledger
-from expunge.storage.object_backends import open_object_store
-from expunge.storage.object_protocol import ConfirmCopies
+from expunge.storage.ledger.client import Ledger
+from expunge.storage.objects.backends import open_object_store
+from expunge.storage.objects.protocol import ConfirmCopies
 from expunge.transport.rpc import RpcPool, RpcServer
 
 CLIENT_COUNT = 16

@@ -26,8 +26,8 @@ import uvloop
 from expunge.cluster.credentials import generate_secrets, write_certificates
 from expunge.config import ClusterConfig, Config, EnsembleConfig, ModelConfig, NodeConfig, ProcessSettings, TlsConfig
 from expunge.control import replicas
-from expunge.data.synthetic import SyntheticData
 from expunge.errors import ExpungeError
+from expunge.files.synthetic import SyntheticData
 from expunge.formats import ObjectReference, Voter
 from expunge.models.arrow_inputs import get_inputs
 from expunge.models.checksums import compute_voter_checksum
@@ -35,7 +35,7 @@ from expunge.models.ensemble import create_ensemble
 from expunge.models.registry import load_model
 from expunge.models.weights import encode_weights
 from expunge.services.reducer.server import Reducer
-from expunge.storage.objects import compute_digest
+from expunge.storage.objects.interface import compute_digest
 from expunge.transport.rpc import RpcPool
 from faults import namespaces
 

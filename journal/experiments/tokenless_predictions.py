@@ -20,7 +20,7 @@ from benchmarks.harness.load import summarize_requests
 from benchmarks.harness.profiles import Profile
 from benchmarks.harness.wave import create_prediction_load
 from benchmarks.prediction_load import list_predictor_urls
-from expunge.data.synthetic import SyntheticData
+from expunge.files.synthetic import SyntheticData
 
 SECONDS = 4
 RATE = int(sys.argv[1]) if sys.argv[1:] else 40_000

@@ -7,8 +7,8 @@ import statistics
 import time
 
 from expunge.control.machine import ControlMachine
-from expunge.control.planning.simulation import Simulation
-from expunge.control.planning.workload import Layout, Population, Workload
+from expunge.planning.simulation import Simulation
+from expunge.planning.workload import Layout, Population, Workload
 
 
 class FixedStepSimulation(Simulation):

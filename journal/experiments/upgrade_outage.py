@@ -11,7 +11,7 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
-from expunge.data.synthetic import SyntheticData
+from expunge.files.synthetic import SyntheticData
 from tests.support.commands import get_json_output
 from tests.support.machines import REPOSITORY_DIRECTORY, MachineCluster
 from tests.support.released import extract_released_build

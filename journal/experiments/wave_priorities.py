@@ -21,7 +21,7 @@ from benchmarks.harness.load import summarize_requests
 from benchmarks.harness.profiles import Profile
 from benchmarks.harness.wave import create_prediction_load
 from benchmarks.prediction_load import list_predictor_urls
-from expunge.data.synthetic import SyntheticData
+from expunge.files.synthetic import SyntheticData
 
 SCHED_SETATTR_X86_64 = 314
 # The policy, the niceness and the time slice in nanoseconds of each role.

@@ -14,9 +14,12 @@ from concurrent.futures import ProcessPoolExecutor
 from contextlib import ExitStack
 from unittest.mock import patch
 
-from expunge.control import dispatcher, ingest, scheduler, state, trainers
-from expunge.control.planning.simulation import Simulation
-from expunge.control.planning.workload import WAVE_SHAPES, Layout, Population, Request, Workload
+from expunge.control import ingest, scheduler
+from expunge.control.nodes import trainers
+from expunge.control.scheduling import dispatcher
+from expunge.control.state import entities as state
+from expunge.planning.simulation import Simulation
+from expunge.planning.workload import WAVE_SHAPES, Layout, Population, Request, Workload
 
 
 def create_constant(value):

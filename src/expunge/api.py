@@ -5,7 +5,7 @@ from typing import Annotated, Any, Literal
 
 from msgspec import Meta, Struct
 
-from expunge.catalog import FOUNDING_ENSEMBLE_NAME
+from expunge.catalog import DEFAULT_ENSEMBLE_NAME
 from expunge.config import TrainingSpecification
 from expunge.formats import ErasureState, ErasureStatus
 
@@ -50,7 +50,7 @@ class Prediction(Struct, frozen=True):
     labels: list[int]
     voting_shards: int
     total_shards: int
-    ensemble: str = FOUNDING_ENSEMBLE_NAME
+    ensemble: str = DEFAULT_ENSEMBLE_NAME
 
 
 class IngestResult(Struct, frozen=True, omit_defaults=True):
@@ -312,7 +312,7 @@ class ClusterStatus(Struct, frozen=True):
     desired_trainer_slots: int = 0
     busy_trainer_slots: int = 0
     # The ensemble that `is_settled`, `trained_batch_number`, `shards` and the counts of shards and records describe.
-    ensemble: str = FOUNDING_ENSEMBLE_NAME
+    ensemble: str = DEFAULT_ENSEMBLE_NAME
     ensembles: list[EnsembleStatus] = []
     # The records of `record_count` without `created_at`. They never expire.
     undated_count: int = 0
@@ -348,7 +348,7 @@ class Voter(Struct, frozen=True):
 class VersionInfo(Struct, frozen=True):
     version: int
     voters: list[Voter]
-    ensemble: str = FOUNDING_ENSEMBLE_NAME
+    ensemble: str = DEFAULT_ENSEMBLE_NAME
 
 
 class Liveness(Struct, frozen=True):

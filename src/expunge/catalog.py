@@ -2,10 +2,10 @@
 
 Each ensemble owns MAX_SHARD_COUNT consecutive indexes of one cluster-wide shard index space. Jobs, object keys, voter
 pages and the control state use that `shard_index`. Placement and the public interface use the `local_index`, which
-counts from 0 in each ensemble. For the founding ensemble, the one of the configuration file, the two are equal.
+counts from 0 in each ensemble. For the default ensemble, the one of the configuration file, the two are equal.
 
-A ledger entry lists the founding ensemble's shard indexes even after that ensemble is deleted. Those of other ensembles
-are called routes, and are stored only encrypted (`data/sealing.py`).
+A ledger entry lists the default ensemble's shard indexes even after that ensemble is deleted. Those of other ensembles
+are called routes, and are stored only encrypted (`data/tombstones/sealing.py`).
 """
 
 import re
@@ -19,8 +19,8 @@ from expunge.errors import InvalidInputError, NotFoundError
 MAX_SHARD_COUNT = 4096
 # Every batch holds each record once for each ensemble.
 MAX_ENSEMBLE_COUNT = 4
-FOUNDING_ENSEMBLE_ID = 0
-FOUNDING_ENSEMBLE_NAME = "default"
+DEFAULT_ENSEMBLE_ID = 0
+DEFAULT_ENSEMBLE_NAME = "default"
 # The model name of the promoted ensemble in the Open Inference Protocol.
 PROMOTED_MODEL_NAME = "expunge"
 # These `[ensemble]` keys decide what a valid record and its tombstone are, so all ensembles have the same values.
@@ -38,7 +38,7 @@ class EnsembleDefinition(Struct, frozen=True, array_like=True):
     id: int
     name: str
     specification: TrainingSpecification
-    # Empty for the founding ensemble, whose model version is part of the cluster's identity.
+    # Empty for the default ensemble, whose model version is part of the cluster's identity.
     model_version: str = ""
     # The ensemble has never held a record that was erased through this sequence.
     created_sequence: int = 0
@@ -89,8 +89,8 @@ class Catalog(Struct, frozen=True, array_like=True):
         raise NotFoundError(f"the cluster has no such ensemble; its ensembles are: {names}")
 
 
-def create_founding_catalog(specification: TrainingSpecification) -> Catalog:
-    ensemble = EnsembleDefinition(FOUNDING_ENSEMBLE_ID, FOUNDING_ENSEMBLE_NAME, specification)
+def create_default_catalog(specification: TrainingSpecification) -> Catalog:
+    ensemble = EnsembleDefinition(DEFAULT_ENSEMBLE_ID, DEFAULT_ENSEMBLE_NAME, specification)
     return Catalog(revision=0, last_id=ensemble.id, promoted_id=ensemble.id, ensembles=(ensemble,))
 
 
@@ -100,7 +100,7 @@ def create_built_in_specification(specification: TrainingSpecification) -> Train
 
 
 def resolve_catalog(catalog: Catalog | None, config: Config) -> Catalog:
-    return catalog or create_founding_catalog(config.get_specification())
+    return catalog or create_default_catalog(config.get_specification())
 
 
 def get_layouts(ensembles: Iterable[EnsembleDefinition]) -> Layouts:

@@ -43,7 +43,7 @@ class Section(Struct, frozen=True, forbid_unknown_fields=True):
 class SpecificationSection(Section, frozen=True, omit_defaults=True):
     """A table of the training specification, which is hashed and stored.
 
-    A default here is the behavior of the first release; `cluster/founding.py` has the defaults of a new cluster.
+    A default here is the behavior of the first release; `cluster/defaults.py` has the defaults of a new cluster.
     Append a new field with a plain default. It is not encoded while it has that value, so the specification's digest
     stays the same.
     """
@@ -160,7 +160,7 @@ class QuorumChange(Struct, frozen=True):
 
 
 class Quorum(Struct, frozen=True):
-    """The nodes that run the controllers, ledger, grantors and managed etcd. `control/quorum.py` changes the record."""
+    """The nodes that run the controllers, ledger, grantors and managed etcd. `control/quorum/` changes the record."""
 
     # Orders the records of one history. 0 is the proposal of a node with an empty disk, which its peers may overrule.
     generation: int
@@ -182,7 +182,7 @@ class Quorum(Struct, frozen=True):
         """Return the key by which a newer record is greater."""
         return self.history_number, self.generation
 
-    def is_founded(self) -> bool:
+    def is_bootstrapped(self) -> bool:
         return self.generation >= FIRST_QUORUM_GENERATION
 
     def list_nodes(self) -> tuple[NodeConfig, ...]:
@@ -255,7 +255,7 @@ class ClusterConfig(Section, frozen=True):
     # Applies only when the cluster is founded. By default it is 5, if five nodes can have no majority in one zone.
     quorum_size: Literal[3, 5] | None = None
 
-    def list_founding_members(self) -> tuple[NodeConfig, ...]:
+    def list_initial_members(self) -> tuple[NodeConfig, ...]:
         """Return the members with which a new cluster is founded. `QuorumView` has those of a running one."""
         counts, zone_positions = Counter[str](), {}
         for node in self.nodes:
@@ -372,7 +372,7 @@ class ProcessSettings(Struct, frozen=True, kw_only=True):
     quorum: Quorum | None = None
 
     def get_initial_quorum(self) -> Quorum:
-        return self.quorum or Quorum(FIRST_QUORUM_GENERATION, self.config.cluster.list_founding_members())
+        return self.quorum or Quorum(FIRST_QUORUM_GENERATION, self.config.cluster.list_initial_members())
 
     def get_public_role(self) -> Role:
         """Return the role under which `--roles` selects this process and `cluster.json` lists it."""

@@ -159,8 +159,8 @@ class ShardResult(Message, frozen=True):
     unmatched_count: int
     # The digest of the first clean model; empty if the shard has no records left.
     weights_digest: bytes = b""
-    # Outside the founding ensemble, a shard reports only on the tombstones that name a user whose records it matched,
-    # and the result is sealed (`data/sealing.py`).
+    # Outside the default ensemble, a shard reports only on the tombstones that name a user whose records it matched,
+    # and the result is sealed (`data/tombstones/sealing.py`).
     ensemble_id: int = 0
     sealed_fields: bytes = b""
 
@@ -230,7 +230,7 @@ class ShardCopy(Message, frozen=True):
 VERSION_KEY = "serving/version"
 # The checksum of the value of VERSION_KEY. Releases before 0.5.0 did not write it.
 VERSION_CHECKSUM_KEY = "serving/version-checksum"
-# See `control/earlier_versions.py`. Releases before 0.6.0 did not write it.
+# See `control/versions/earlier_versions.py`. Releases before 0.6.0 did not write it.
 EARLIER_VERSIONS_KEY = "serving/earlier-versions"
 
 

@@ -156,7 +156,7 @@ class FinishShardJob(Request[None], frozen=True):
 
 
 class OfferedJob(Message, frozen=True):
-    """A train job that is running, or has recently finished with `result`. See `control/adoption.py`."""
+    """A train job that is running, or has recently finished with `result`. See `control/scheduling/adoption.py`."""
 
     job: Job
     result: FinishShardJob | None = None
@@ -243,7 +243,7 @@ class PageDelta(Message, frozen=True):
 
 
 class VersionUpdate(Message, frozen=True):
-    """A committed version, with the pages that changed after `known_version`. See `control/activation.py`."""
+    """A committed version, with the pages that changed after `known_version`. See `control/versions/activation.py`."""
 
     header: VersionHeader
     pages: dict[int, VoterPage]
@@ -251,7 +251,7 @@ class VersionUpdate(Message, frozen=True):
     nodes: list[NodeConfig]
     # With a new `prefetch_number`: every announced model that is not yet committed, by shard index.
     announced_voters: dict[int, Voter | None] = field(default_factory=dict)
-    # These replace `pages` if `known_version` is recent. See `control/deltas.py`.
+    # These replace `pages` if `known_version` is recent. See `control/state/deltas.py`.
     page_deltas: dict[int, PageDelta] = field(default_factory=dict)
     active_version: int = 0
 
@@ -260,7 +260,7 @@ class VersionUpdate(Message, frozen=True):
 
 
 class GrantorReport(Message, frozen=True):
-    """All zero until the grantor is initialized. `control/grantor.py` defines the terms."""
+    """All zero until the grantor is initialized. `control/quorum/grantor.py` defines the terms."""
 
     generation: int = 0
     commit_number: int = 0
@@ -306,7 +306,7 @@ class ShardReferences(Message, frozen=True):
 
 
 class SkippedAttempts(Message, frozen=True):
-    """An inclusive range of ids whose outcome the state does not know. See `control/skipped_attempts.py`."""
+    """An inclusive range of ids whose outcome the state does not know. See `control/state/skipped_attempts.py`."""
 
     first_attempt_id: int
     last_attempt_id: int
@@ -370,7 +370,7 @@ class SweepView(Message, frozen=True):
     batches: list[ObjectReference]
     nodes: list[NodeConfig]
     unread_data: UnreadData | None = None
-    # These two concern the receiving store alone. `control/membership.py` defines the terms.
+    # These two concern the receiving store alone. `control/nodes/membership.py` defines the terms.
     is_draining: bool = False
     previous_directories: tuple[str, ...] = ()
     catalog: Catalog | None = None
@@ -407,7 +407,7 @@ class PollSweep(Request[SweepView], frozen=True):
     # Those of `SweepView.previous_directories` that hold no objects, and those of them that this process saw with some.
     absent_directories: tuple[str, ...] = ()
     deleted_directories: tuple[str, ...] = ()
-    # The last `SweepView.disk_list` that the store has saved. See `control/membership.py`.
+    # The last `SweepView.disk_list` that the store has saved. See `control/nodes/membership.py`.
     disk_list: bytes = b""
     # False once a removed disk is drained.
     may_hold_objects: bool = False
@@ -452,7 +452,7 @@ class CommitBatch(Request[int], frozen=True):
 
     attempt_id: int
     object: BatchObject | None
-    # Those of the founding ensemble, as little-endian uint16.
+    # Those of the default ensemble, as little-endian uint16.
     shard_indexes: bytes
     is_bulk: bool
     # The first four bytes of the keyed hash of each record's user. None if the batch may hold any user.
@@ -683,7 +683,7 @@ class WatchLeader(Request[int | None], frozen=True):
     node_name: str
     leader_id: bytes
     # The standby's previous call got a number, so it is not about to take over.
-    has_heard: bool
+    has_received_heartbeat: bool
     # The standby can open a new connection to another controller, and none to the leader.
     is_connection_refused: bool = False
 

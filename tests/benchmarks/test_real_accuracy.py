@@ -4,7 +4,7 @@ import pyarrow.csv
 from benchmarks.harness.real_text import read_dataset, split_dataset
 from benchmarks.peers.retraining import format_ngrams
 from benchmarks.real_accuracy import measure_model
-from expunge.data.synthetic import SyntheticData
+from expunge.files.synthetic import SyntheticData
 
 
 def test_benchmark_measures_models_on_disjoint_splits(tmp_path):

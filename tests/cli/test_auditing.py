@@ -3,8 +3,8 @@ import pytest
 from expunge.cli import record_partition
 from expunge.cli.auditing import train_locally
 from expunge.config import EnsembleConfig, TrainingSpecification
-from expunge.data.records import validate_records
-from expunge.data.synthetic import SyntheticData
+from expunge.data.records.schema import validate_records
+from expunge.files.synthetic import SyntheticData
 from expunge.models.weights import compute_weights_digest
 from expunge.training.audit import train_records
 

@@ -10,7 +10,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from expunge.cluster.temporary import TemporaryCluster
-from expunge.data.synthetic import SyntheticData
+from expunge.files.synthetic import SyntheticData
 from tests.support.commands import get_json_output, run_expunge
 
 SHARD_COUNT = 4

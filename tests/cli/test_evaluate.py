@@ -10,9 +10,9 @@ from expunge.cli.commands.evaluate import describe_small_shards
 from expunge.cli.comparisons import get_default_learning_rates, measure_dropout
 from expunge.cluster.temporary import TemporaryCluster
 from expunge.config import EnsembleConfig, ModelConfig, TrainingSpecification
-from expunge.data.records import validate_records
-from expunge.data.synthetic import SyntheticData
+from expunge.data.records.schema import validate_records
 from expunge.errors import InvalidInputError
+from expunge.files.synthetic import SyntheticData
 from expunge.models.arrow_inputs import get_inputs
 from expunge.models.ensemble import create_ensemble
 from expunge.training.audit import train_records

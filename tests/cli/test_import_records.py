@@ -19,9 +19,9 @@ from expunge.cli.commands import import_records
 from expunge.cli.commands.export import write_user_records
 from expunge.cli.main import run_command
 from expunge.config import EnsembleConfig, TrainingSpecification
-from expunge.data.records import validate_records
-from expunge.data.synthetic import SyntheticData
+from expunge.data.records.schema import validate_records
 from expunge.errors import UnavailableError
+from expunge.files.synthetic import SyntheticData
 
 HEADER = "user_id,text,label\n"
 

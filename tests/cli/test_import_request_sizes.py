@@ -8,8 +8,8 @@ import pytest
 from expunge.api import IngestResult
 from expunge.cli import bulk_ingest
 from expunge.control.ingest import ATTEMPT_TIMEOUT_SECONDS
-from expunge.data.synthetic import SyntheticData
 from expunge.errors import UnavailableError
+from expunge.files.synthetic import SyntheticData
 
 
 def import_records(monkeypatch, bytes_per_second):

@@ -7,10 +7,10 @@ import pytest
 from expunge.cli.main import run_command
 from expunge.cli.training_cost import measure_model_bytes
 from expunge.config import ModelConfig, TrainingSpecification
-from expunge.control.planning import recommendation
-from expunge.control.planning.workload import Workload
-from expunge.data.records import validate_records
-from expunge.data.synthetic import SyntheticData
+from expunge.data.records.schema import validate_records
+from expunge.files.synthetic import SyntheticData
+from expunge.planning import recommendation
+from expunge.planning.workload import Workload
 from tests.support.in_memory_shard import ONE_SHARD, InMemoryShard
 
 SMALL_WORKLOAD = "--records 3000000 --users 900000 --wave-size 1000 --erasures-per-day 100 --records-per-second 0.05"

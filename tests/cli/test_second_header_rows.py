@@ -3,8 +3,8 @@
 import contextlib
 
 from expunge.config import EnsembleConfig
-from expunge.data.readers import RecordMapping, read_blocks
 from expunge.errors import InvalidInputError
+from expunge.files.readers import RecordMapping, read_blocks
 from tests.cli import test_erasure_lists
 from tests.cli.test_erasure_lists import SEQUENTIAL_IDS
 

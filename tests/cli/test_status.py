@@ -1,6 +1,6 @@
 from expunge.api import ClusterStatus, NodeStatus, ShardStatus
 from expunge.cli.commands.status import format_status
-from expunge.control.health import add_verdict
+from expunge.control.status.health import add_verdict
 from tests.support.commands import run_expunge
 
 

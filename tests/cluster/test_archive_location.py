@@ -11,7 +11,7 @@ from expunge.cluster.deployment import resolve_local_deployment, resolve_node_de
 from expunge.cluster.ports import reserve_ports
 from expunge.config import PORTS_PER_NODE
 from expunge.errors import InvalidInputError
-from expunge.storage.archive_search import create_archive_record
+from expunge.storage.archive.search import create_archive_record
 
 
 def resolve_local_settings(directory, cluster_keys):

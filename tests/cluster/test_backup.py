@@ -12,9 +12,9 @@ from expunge.cluster.backup.directory import Backup, create_backup
 from expunge.errors import InvalidInputError
 from expunge.formats import ClusterIdentity, ErasureDetails, ErasureStatus, LedgerHead
 from expunge.models.registry import load_model
-from expunge.storage.archives import ArchiveWriter, LedgerCopy
-from expunge.storage.ledger_protocol import create_item
-from expunge.storage.objects import compute_digest
+from expunge.storage.backup_files import ArchiveWriter, LedgerCopy
+from expunge.storage.ledger.protocol import create_item
+from expunge.storage.objects.interface import compute_digest
 from expunge.training.checkpoint_packs import read_checkpoints
 from expunge.training.manifests import decode_manifest, encode_manifest
 from expunge.training.shard_copy import ShardCopier

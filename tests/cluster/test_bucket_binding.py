@@ -18,11 +18,11 @@ from expunge.cluster.deployment import (
 )
 from expunge.cluster.ports import reserve_ports
 from expunge.config import PORTS_PER_NODE, BucketPrefix, ClusterConfig, NodeConfig, Quorum
-from expunge.data.keys import compute_key_fingerprint
+from expunge.data.tombstones.keys import compute_key_fingerprint
 from expunge.errors import InvalidInputError, UnavailableError
-from expunge.storage.bucket import Bucket
-from expunge.storage.bucket_owners import OwnerRecords
-from expunge.storage.object_backends import open_bucket
+from expunge.storage.bucket.objects import Bucket
+from expunge.storage.bucket.owners import OwnerRecords
+from expunge.storage.objects.backends import open_bucket
 from expunge.storage.owner import create_hosts_location
 from tests.support.commands import get_json_output, run_expunge
 from tests.support.garage import format_s3_config
@@ -47,7 +47,7 @@ def bind_prefix(mock_s3, nodes, tmp_path):
         (tmp_path / directory_name).mkdir(exist_ok=True)
         stored_cluster = create_cluster(stored_names) if stored_names else None
         cluster = create_cluster(names)
-        quorum = Quorum(0, cluster.list_founding_members())
+        quorum = Quorum(0, cluster.list_initial_members())
         binder = BucketBinder(tmp_path / directory_name, cluster, SECRETS, node_name, stored_cluster, quorum)
         return binder.bind_prefix(is_restoring).name
 

@@ -3,10 +3,10 @@
 from contextlib import suppress
 
 from expunge.cluster.deployment import resolve_local_deployment
-from expunge.cluster.quorum_keeper import QuorumKeeper
+from expunge.cluster.quorum_synchronizer import QuorumSynchronizer
 from expunge.config import Quorum
-from expunge.control.membership import Membership
-from expunge.control.write_batch import WriteBatch
+from expunge.control.nodes.membership import Membership
+from expunge.control.state.write_batch import WriteBatch
 from expunge.errors import ForbiddenError
 from expunge.protocol import PollSweep
 
@@ -22,7 +22,7 @@ def test_leader_of_a_copy_lists_no_store_of_the_original(tmp_path):
 
 async def test_original_ignores_the_quorum_of_a_copy(tmp_path):
     original, copy = (resolve_local_deployment(tmp_path, base_port=port) for port in (20000, 21000))
-    keeper = QuorumKeeper(original)
+    synchronizer = QuorumSynchronizer(original)
     with suppress(ForbiddenError):
-        await keeper.adopt_quorum(Quorum(2, copy.config.cluster.nodes))
-    assert keeper.quorum.members == original.config.cluster.nodes
+        await synchronizer.adopt_quorum(Quorum(2, copy.config.cluster.nodes))
+    assert synchronizer.quorum.members == original.config.cluster.nodes

@@ -11,7 +11,7 @@ from expunge.cluster.backup.free_space import check_free_space
 from expunge.config import Config, NodeConfig
 from expunge.errors import DiskFullError, ExpungeError
 from expunge.formats import EPOCH_SHIFT
-from expunge.storage.object_protocol import DiskDescription
+from expunge.storage.objects.protocol import DiskDescription
 from tests.cluster.test_restore import CRASHING_COMMAND
 from tests.support.commands import get_json_output
 from tests.support.restores import (
@@ -26,7 +26,7 @@ from tests.support.restores import (
 )
 from tests.support.waiting import WAIT_SECONDS, wait_until
 
-COMMIT_POINT = "expunge.storage.commit_log:CommitLog.replace_state"
+COMMIT_POINT = "expunge.storage.metadata.commit_log:CommitLog.replace_state"
 
 
 def interrupt_restore(crash_point, arguments):

@@ -6,7 +6,7 @@ import pytest
 
 from expunge.cluster.backup import member_replacement
 from expunge.config import ClusterConfig, NodeConfig, Quorum, QuorumChange
-from expunge.control.start_rule import LogPosition, MemberState
+from expunge.control.quorum.start_rule import LogPosition, MemberState
 from expunge.errors import InvalidInputError
 from expunge.storage.quorum_view import ExchangeQuorum, SupervisorReport
 

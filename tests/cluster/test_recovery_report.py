@@ -236,7 +236,7 @@ def test_restore_of_a_lost_cluster_needs_the_archive_that_the_backup_names(start
 def test_restore_reports_lost_ingests_after_an_interrupted_attempt(start_cluster, tmp_path):
     cluster = lose_cluster_after_erasure(start_cluster, tmp_path)
     arguments = ["restore", "--backup", tmp_path / "backup", "--data-directory", cluster.data_directory]
-    command = [sys.executable, "-c", CRASHING_COMMAND, "expunge.storage.commit_log:CommitLog.replace_state"]
+    command = [sys.executable, "-c", CRASHING_COMMAND, "expunge.storage.metadata.commit_log:CommitLog.replace_state"]
     assert subprocess.run([*command, *arguments, "--allow-lost-ledger"]).returncode == 9
     assert run_restore(cluster, tmp_path / "backup", "--allow-lost-ledger")["report"]["changes_lost_since"]
 

@@ -189,9 +189,9 @@ def test_interrupted_restore_serves_nothing_and_can_be_repeated(start_cluster, m
     cluster.stop()
     arguments = ["restore", "--data-directory", cluster.data_directory, "--backup", tmp_path / "backup"]
     for crash_point in (
-        "expunge.storage.commit_log:CommitLog.stop_serving",
+        "expunge.storage.metadata.commit_log:CommitLog.stop_serving",
         "expunge.training.durable_writes.encode_manifest",
-        "expunge.storage.commit_log:CommitLog.replace_state",
+        "expunge.storage.metadata.commit_log:CommitLog.replace_state",
     ):
         command = [sys.executable, "-c", CRASHING_COMMAND, crash_point, *arguments]
         assert subprocess.run(command).returncode == 9

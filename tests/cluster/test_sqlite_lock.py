@@ -8,7 +8,7 @@ import pytest
 
 from expunge.cluster.sqlite_lock import watch_write_lock
 from expunge.errors import UnavailableError
-from expunge.storage.sqlite_metadata import SqliteMetadataStore
+from expunge.storage.metadata.sqlite_metadata import SqliteMetadataStore
 
 WRITER_SCRIPT = """
 import sqlite3, sys, time

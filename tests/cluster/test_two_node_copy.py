@@ -3,18 +3,18 @@
 from contextlib import suppress
 
 from expunge.config import NodeConfig
-from expunge.control.membership import MemberRecord
-from expunge.control.status import _describe_previous_directory
+from expunge.control.nodes.membership import MemberRecord
+from expunge.control.status.summary import _describe_previous_directory
 from expunge.errors import InvalidInputError
-from expunge.storage.archive_ownership import is_archive_owner
+from expunge.storage.archive.ownership import is_archive_owner
 from expunge.storage.owner import create_hosts_location
-from tests.cluster.test_quorum_keeper import start_keeper
+from tests.cluster.test_quorum_synchronizer import start_synchronizer
 
 
 async def test_edited_address_without_moved_flag_does_not_own_the_archive(tmp_path):
-    recorded = create_hosts_location(start_keeper(tmp_path, "a", node_names="ab").quorum, ()).owner
+    recorded = create_hosts_location(start_synchronizer(tmp_path, "a", node_names="ab").quorum, ()).owner
     with suppress(InvalidInputError):  # A refused start also protects the original.
-        quorum = start_keeper(tmp_path, "a", "b", node_names="ab").quorum
+        quorum = start_synchronizer(tmp_path, "a", "b", node_names="ab").quorum
         assert not is_archive_owner(create_hosts_location(quorum, ()), recorded)
 
 

@@ -9,7 +9,7 @@ from expunge import formats, protocol
 from expunge.catalog import MAX_ENSEMBLE_COUNT, MAX_SHARD_COUNT, get_ensemble_id
 from expunge.config import EnsembleConfig, TrainingSpecification
 from expunge.control import ensembles, ingest
-from expunge.data.sealing import ResultCipher
+from expunge.data.tombstones.sealing import ResultCipher
 from expunge.errors import ConflictError, EnsembleBusyError, InvalidInputError
 from tests.support.control import TICK_SECONDS, ControlDriver, create_reference
 
@@ -52,9 +52,9 @@ def driver():
     return driver
 
 
-def erase_user(driver, founding_index, local_index):
+def erase_user(driver, default_index, local_index):
     head = driver.machine.header.ledger_head
-    indexes = array("H", [founding_index]).tobytes()
+    indexes = array("H", [default_index]).tobytes()
     erasure = formats.LedgerErasure(f"e{head.sequence}", driver.now, bytes(formats.TOMBSTONE_BYTES), indexes)
     entry = formats.LedgerEntry(1, head.sequence + 1, head.digest, driver.commit_number, b"", [erasure])
     routes = {erasure.id: {1: array("H", [local_index]).tobytes()}}
@@ -125,7 +125,7 @@ def test_promotion_and_rollback_are_one_version_each_and_survive_a_failover(driv
 
 
 def test_unpromoted_shard_is_fenced_at_once_and_delays_only_the_later_states(driver):
-    erasure_id = erase_user(driver, founding_index=5, local_index=2)
+    erasure_id = erase_user(driver, default_index=5, local_index=2)
     assert MAX_SHARD_COUNT + 2 in driver.list_dropped_shards()
     for _ in range(5):
         finish_jobs(driver, ensemble_ids=[0])
@@ -202,10 +202,10 @@ def test_wave_cancels_the_build_jobs_that_have_left_their_slot_and_still_write()
         finish_jobs(driver, ensemble_ids=())
     attempt_id = driver.list_jobs()[0].attempt_id
     driver.run_iteration(protocol.AnnounceJobEnd(attempt_id))
-    erase_user(driver, founding_index=0, local_index=3)
+    erase_user(driver, default_index=0, local_index=3)
     assert attempt_id in driver.machine.trainers.open_shards
     for index in range(1, 8):
-        erase_user(driver, founding_index=index, local_index=3)
+        erase_user(driver, default_index=index, local_index=3)
     assert attempt_id not in driver.machine.trainers.open_shards
 
 

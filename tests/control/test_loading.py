@@ -7,12 +7,12 @@ import pytest
 
 from expunge.config import Config, EnsembleConfig
 from expunge.control.loading import StateLoader, load_state
-from expunge.control.state import ErasureRecord, encode_shard_indexes, get_erasure_key, get_result_key
-from expunge.control.write_batch import Changes
+from expunge.control.state.entities import ErasureRecord, encode_shard_indexes, get_erasure_key, get_result_key
+from expunge.control.state.write_batch import Changes
 from expunge.formats import ErasureStatus, ShardResult
-from expunge.storage import commit_log
-from expunge.storage.commit_log import CommitLog, Position, read_position
-from tests.storage.test_commit_log import FaultyStore, take_over
+from expunge.storage.metadata import commit_log
+from expunge.storage.metadata.commit_log import CommitLog, Position, read_position
+from tests.storage.metadata.test_commit_log import FaultyStore, take_over
 
 CONFIG = Config(EnsembleConfig(shard_count=4))
 

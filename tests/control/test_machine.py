@@ -7,7 +7,7 @@ from expunge import protocol
 from expunge.config import Config, TrainingConfig
 from expunge.control.machine import ControlMachine
 from expunge.control.scheduler import MIN_INGEST_INTERVAL_SECONDS
-from expunge.control.versions import find_voters
+from expunge.control.versions.tracker import find_voters
 from expunge.errors import AttemptClosedError, ForbiddenError, NotFoundError
 from expunge.recovery.evidence import OldState
 from tests.support.control import NODES, ControlDriver

@@ -4,7 +4,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from expunge.control.state import HEADER_KEY
+from expunge.control.state.entities import HEADER_KEY
 from expunge.errors import InvariantError
 from expunge.format_versions import CONTROL_STATE_FORMAT
 from tests.support.control import ControlDriver, create_reference

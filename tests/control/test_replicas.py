@@ -4,8 +4,8 @@ import pytest
 
 from expunge.api import NodeStatus
 from expunge.config import ClusterConfig, NodeConfig
+from expunge.control.nodes.zones import find_zone_risk
 from expunge.control.replicas import compute_quorum_size, get_layout, get_placement_group, rank_nodes
-from expunge.control.zones import find_zone_risk
 
 NAMES = [f"node-{index}" for index in range(10)]
 GROUPS = [f"shard-{index}" for index in range(2000)]
@@ -88,7 +88,7 @@ def test_lost_owner_is_replaced_from_its_zone_and_the_others_stay() -> None:
 )
 def test_founding_members_have_no_majority_in_one_zone_if_that_is_possible(zones, expected_indexes) -> None:
     nodes = create_nodes(zones)
-    members = ClusterConfig(nodes=tuple(nodes)).list_founding_members()
+    members = ClusterConfig(nodes=tuple(nodes)).list_initial_members()
     assert [nodes.index(node) for node in members] == expected_indexes
     statuses = [NodeStatus(node.name, True, 0, 0, 0, 0, zone=node.zone) for node in nodes]
     assert (find_zone_risk(statuses, [node.name for node in members]) is None) == (zones != "aaabbb")

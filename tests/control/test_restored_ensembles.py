@@ -4,8 +4,8 @@ import pytest
 from msgspec import msgpack
 
 from expunge.catalog import MAX_SHARD_COUNT
-from expunge.control.state import get_result_key
-from expunge.data.sealing import ResultCipher
+from expunge.control.state.entities import get_result_key
+from expunge.data.tombstones.sealing import ResultCipher
 from expunge.errors import EnsembleBusyError
 from expunge.formats import ShardResult
 from expunge.protocol import DeleteEnsemble, PinShard

@@ -7,13 +7,17 @@ from msgspec.structs import replace
 from expunge import formats, protocol
 from expunge.config import RetentionConfig, TrainingSpecification
 from expunge.control.retention import RETENTION_KEY, SECONDS_PER_DAY
-from expunge.control.status import create_status
+from expunge.control.status.summary import create_status
 from expunge.errors import ConflictError, UnavailableError
 from expunge.recovery.commit import create_recovery_commit
 from expunge.recovery.evidence import Inventory, LedgerContents
 from expunge.recovery.ledger_merge import compute_head, find_missing_sequence, merge_entries
+from tests.control.scheduling.test_unpromoted_ensembles import (
+    crash_candidate_trainers,
+    create_driver,
+    fail_candidate_training,
+)
 from tests.control.test_ensembles import SPECIFICATION, create_ensemble, finish_jobs
-from tests.control.test_unpromoted_ensembles import crash_candidate_trainers, create_driver, fail_candidate_training
 from tests.support.control import TICK_SECONDS, ControlDriver
 from tests.support.recovery import collect_evidence, create_archive, execute_plan, plan_restore
 

@@ -3,7 +3,7 @@
 import sys
 from collections import defaultdict
 
-from expunge.control.state import Shard, ShardRecord
+from expunge.control.state.entities import Shard, ShardRecord
 from tests.simulation.scenario import run_seed
 
 
@@ -24,7 +24,7 @@ def test_one_module_assigns_the_fields_of_a_shard(monkeypatch):
         run_seed(seed)
     assert fields_by_module.pop("expunge.control.shards") >= {"attempt", "model", "required_sequence", "audit_ticket"}
     # These two summarize the erasure tracker's queues.
-    assert fields_by_module.pop("expunge.control.erasures") <= {"last_individual_sequence", "last_wave_sequence"}
+    assert fields_by_module.pop("expunge.control.erasure.tracker") <= {"last_individual_sequence", "last_wave_sequence"}
     # These two mirror the catalog.
-    assert fields_by_module.pop("expunge.control.shard_table") == {"is_promoted", "ready_sequence"}
+    assert fields_by_module.pop("expunge.control.state.shard_table") == {"is_promoted", "ready_sequence"}
     assert not fields_by_module

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import yaml
 
-from expunge.control.health import PROBLEM_SEVERITIES
+from expunge.control.status.health import PROBLEM_SEVERITIES
 from tests.support.machines import DEPLOY_DIRECTORY, INSTALLED_COMMAND, UNIT_PATH
 
 ALERTS_PATH = DEPLOY_DIRECTORY / "prometheus" / "alerts.yml"

@@ -26,15 +26,15 @@ from hypothesis import strategies as st
 
 from expunge.catalog import resolve_catalog
 from expunge.config import Config, EnsembleConfig, ModelConfig, TrainingSpecification
-from expunge.data.arrow_records import decode_arrow_records
-from expunge.data.batches import decode_shard_range, encode_batch, find_shard_range
-from expunge.data.json_records import decode_json_records
-from expunge.data.readers import RecordMapping, read_blocks
-from expunge.data.readers.user_ids import read_user_ids
-from expunge.data.segments import decode_segment, encode_segment
-from expunge.data.tombstones import TombstoneIndex
-from expunge.data.user_id_mapping import UserIdMapping
+from expunge.data.objects.batches import decode_shard_range, encode_batch, find_shard_range
+from expunge.data.objects.segments import decode_segment, encode_segment
+from expunge.data.records.arrow_records import decode_arrow_records
+from expunge.data.records.json_records import decode_json_records
+from expunge.data.tombstones.index import TombstoneIndex
 from expunge.errors import ExpungeError, InvalidInputError, InvariantError
+from expunge.files.lists.user_id_mapping import UserIdMapping
+from expunge.files.lists.user_ids import read_user_ids
+from expunge.files.readers import RecordMapping, read_blocks
 from expunge.formats import ByteRange
 from expunge.models.base import pack_texts
 from expunge.models.building_blocks import hash_words
@@ -46,10 +46,10 @@ from expunge.services.content_encoding import iterate_gzip_chunks
 from expunge.services.predictor.connections import HttpLimits, HttpServer
 from expunge.services.predictor.request_groups import ServedVersion
 from expunge.services.predictor.routes import Routes
-from expunge.storage.object_files import get_object_path
-from expunge.storage.object_protocol import ObjectRange
-from expunge.storage.objects import compute_digest
-from expunge.storage.partial_copies import encode_partial_copy, get_partial_copy_key, read_partial_copy
+from expunge.storage.objects.files import get_object_path
+from expunge.storage.objects.interface import compute_digest
+from expunge.storage.objects.partial_copies import encode_partial_copy, get_partial_copy_key, read_partial_copy
+from expunge.storage.objects.protocol import ObjectRange
 from expunge.training.old_formats.delta_v1 import apply_delta_v1
 from expunge.training.state_delta import DeltaEncoder, apply_delta
 from expunge.transport.frames import FrameProtocol

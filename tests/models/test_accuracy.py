@@ -3,7 +3,7 @@ import pyarrow as pa
 import pytest
 
 from expunge.config import EnsembleConfig, ModelConfig, TrainingSpecification
-from expunge.data.synthetic import SyntheticData
+from expunge.files.synthetic import SyntheticData
 from expunge.models.arrow_inputs import get_inputs
 from expunge.models.conformance import train_slices
 from expunge.models.ensemble import create_ensemble

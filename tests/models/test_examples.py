@@ -9,7 +9,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from expunge.config import load_config
-from expunge.data.readers import read_records
+from expunge.files.readers import read_records
 from expunge.models.arrow_inputs import get_inputs
 from expunge.models.base import pack_texts
 from expunge.models.conformance import check_model, train_slices

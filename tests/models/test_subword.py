@@ -4,8 +4,8 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from expunge.data.synthetic import SyntheticData
 from expunge.errors import InvalidInputError
+from expunge.files.synthetic import SyntheticData
 from expunge.models.arrow_inputs import get_inputs
 from expunge.models.base import pack_texts
 from expunge.models.ensemble import create_ensemble

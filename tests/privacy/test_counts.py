@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from expunge.catalog import resolve_catalog
 from expunge.config import Config
-from expunge.data.sealing import ResultCipher
+from expunge.data.tombstones.sealing import ResultCipher
 from expunge.formats import TOMBSTONE_BYTES, ErasureDetails, ErasureStatus, LedgerErasure, ShardResult
 from expunge.privacy.receipt_page import render_text
 from expunge.privacy.receipts import ErasureOutcome

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from expunge.recovery.evidence import LedgerContents, OldState
 from expunge.recovery.ledger_copies import LedgerCopies
-from expunge.storage.ledger import _merge_items, paginate_erasures
+from expunge.storage.ledger.client import _merge_items, paginate_erasures
 from tests.support.control import ControlDriver
 from tests.support.recovery import collect_evidence, plan_restore
 

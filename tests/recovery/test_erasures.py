@@ -7,7 +7,7 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from expunge.api import create_erasure_info
-from expunge.control.state import UNREAD_DATA_KEY
+from expunge.control.state.entities import UNREAD_DATA_KEY
 from expunge.formats import (
     EPOCH_SHIFT,
     TOMBSTONE_BYTES,
@@ -22,7 +22,7 @@ from expunge.protocol import OpenIngest, UnreadData
 from expunge.recovery.evidence import Inventory, LedgerContents, OldState
 from expunge.recovery.ledger_merge import compute_head
 from expunge.recovery.plan import plan_recovery
-from expunge.storage.ledger import compute_erasure_rank
+from expunge.storage.ledger.client import compute_erasure_rank
 from tests.recovery.test_history import OLD, create_plan
 from tests.support.control import TICK_SECONDS, ControlDriver
 from tests.support.recovery import collect_evidence, create_archive, create_backup, execute_plan, plan_restore

@@ -6,8 +6,8 @@ import math
 import pytest
 from msgspec import msgpack
 
-from expunge.control.recovery_report import describe_findings
-from expunge.control.state import UNREAD_DATA_KEY
+from expunge.control.state.entities import UNREAD_DATA_KEY
+from expunge.control.state.recovery_report import describe_findings
 from expunge.errors import ArchiveForkedError, InvalidInputError, RolledBackError
 from expunge.formats import EPOCH_SHIFT, ErasureDetails, ErasureStatus, LedgerEntry, LedgerHead
 from expunge.protocol import UnreadData

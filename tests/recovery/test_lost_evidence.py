@@ -7,11 +7,11 @@ from msgspec.structs import replace
 
 from expunge.config import NodeConfig
 from expunge.control import events
-from expunge.control.membership import MemberRecord
-from expunge.control.skipped_attempts import add_skipped_attempts
+from expunge.control.nodes.membership import MemberRecord
+from expunge.control.state.skipped_attempts import add_skipped_attempts
 from expunge.formats import EPOCH_SHIFT
 from expunge.recovery.evidence import Inventory, LedgerContents, OldState
-from tests.control.test_leader import SUBMISSION, ScriptedDriver
+from tests.control.leader.test_leader import SUBMISSION, ScriptedDriver
 from tests.support.control import ControlDriver
 from tests.support.recovery import collect_evidence, create_archive, create_backup, execute_plan, plan_restore
 

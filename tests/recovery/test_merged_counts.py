@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from expunge.api import create_erasure_info
 from expunge.recovery.evidence import Inventory, LedgerContents, OldState
-from tests.control.test_unread_counts import create_restored_driver
+from tests.control.erasure.test_unread_counts import create_restored_driver
 from tests.recovery.test_erasures import ENTRY, ERASURE, HEAD, create_purged_details, create_result
 from tests.support.control import ControlDriver
 from tests.support.recovery import collect_evidence, execute_plan, plan_restore

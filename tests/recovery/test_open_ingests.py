@@ -2,14 +2,14 @@
 
 import dataclasses
 
-from expunge.control.state import BatchRecord
+from expunge.control.state.entities import BatchRecord
 from expunge.formats import BATCH_GROUP, Batch, BatchObject, ObjectReference, create_object_key
 from expunge.protocol import OpenIngest, SweepView
 from expunge.recovery.history import get_attempt_id
 from expunge.recovery.plan import plan_recovery
 from expunge.services.store.references import References
 from expunge.services.store.sweep_guard import SweepGuard
-from expunge.storage.partial_copies import get_partial_copy_key
+from expunge.storage.objects.partial_copies import get_partial_copy_key
 from tests.support.control import ControlDriver
 from tests.support.recovery import collect_evidence
 

@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from expunge.catalog import get_ensemble_id
-from expunge.control.status import create_status
+from expunge.control.status.summary import create_status
 from expunge.errors import EnsembleBusyError, InvalidInputError
 from expunge.protocol import AcceptRecovery, DeleteEnsemble, PinShard, PromoteEnsemble, UnreadData
 from expunge.recovery.evidence import Inventory, LedgerContents, OldState

@@ -9,8 +9,8 @@ from expunge.errors import NotFoundError, UnavailableError
 from expunge.protocol import GetLedgerHead
 from expunge.services.gateway.context import GatewayContext
 from expunge.services.gateway.erasures import ErasureService
-from expunge.storage.ledger import get_entry_head
-from tests.storage.test_ledger_archive import create_chain
+from expunge.storage.ledger.client import get_entry_head
+from tests.storage.archive.test_ledger_archive import create_chain
 from tests.support.store_cluster import run_store_cluster
 
 

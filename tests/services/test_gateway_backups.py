@@ -14,7 +14,7 @@ from expunge.cluster.credentials import generate_secrets
 from expunge.errors import EnsembleBusyError, ExpungeError
 from expunge.formats import LedgerHead, ShardCopy
 from expunge.services.gateway import backups
-from expunge.storage.archives import ArchiveReader, ArchiveWriter
+from expunge.storage.backup_files import ArchiveReader, ArchiveWriter
 from tests.support.fake_serving import create_config
 from tests.support.recovery import create_copy
 

@@ -11,7 +11,7 @@ from starlette.requests import Request
 
 from expunge.api import ARROW_CONTENT_TYPE, IngestResult
 from expunge.config import EnsembleConfig
-from expunge.data import arrow_records
+from expunge.data.records import arrow_records
 from expunge.errors import OverloadedError
 from expunge.services.gateway import ingest_budget
 from expunge.services.gateway.http import LARGE_BODY_BYTES, read_body

@@ -7,7 +7,7 @@ from types import SimpleNamespace
 import pytest
 
 from expunge.config import EnsembleConfig
-from expunge.data.json_records import decode_json_bodies, decode_json_records
+from expunge.data.records.json_records import decode_json_bodies, decode_json_records
 from expunge.errors import InvalidInputError
 from expunge.services.gateway.ingest import Ingestor
 

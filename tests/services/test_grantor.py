@@ -7,7 +7,7 @@ import time
 import pytest
 
 from expunge.config import NodeConfig, Quorum
-from expunge.control.grantor import LeaseReply, RenewLease
+from expunge.control.quorum.grantor import LeaseReply, RenewLease
 from expunge.errors import ArchiveForkedError, ArchiveUnreadableError, UnavailableError
 from expunge.protocol import GrantorUpdate
 from expunge.services.clock import LEASE_CLOCK

@@ -12,7 +12,7 @@ import numpy as np
 import pytest
 
 from expunge.config import EnsembleConfig, ModelConfig
-from expunge.control.grantor import Grantor
+from expunge.control.quorum.grantor import Grantor
 from expunge.models.base import unpack_texts
 from expunge.models.kernels.aggregation import RULES
 from expunge.models.voter_ensemble import VoterEnsemble
@@ -161,7 +161,7 @@ async def test_models_take_only_the_descriptors_that_the_connections_leave(tmp_p
 
 
 async def test_model_is_read_from_a_peer_after_a_local_read_error(tmp_path, monkeypatch):
-    monkeypatch.setattr("expunge.storage.object_client.map_file", Mock(side_effect=OSError(errno.EIO, "EIO")))
+    monkeypatch.setattr("expunge.storage.objects.client.map_file", Mock(side_effect=OSError(errno.EIO, "EIO")))
     async with run_store_cluster(tmp_path, 3) as cluster:
         reference = await cluster.open_objects(1).put("shard-0/1-model", b"weights")
         assert bytes(await cluster.open_objects(0).map(reference)) == b"weights"

@@ -13,7 +13,7 @@ import pytest
 
 from expunge.catalog import Catalog, EnsembleDefinition
 from expunge.config import EnsembleConfig, ModelConfig
-from expunge.control.lease import RELEASED_VERSION
+from expunge.control.quorum.lease import RELEASED_VERSION
 from expunge.formats import VoterPage
 from expunge.models.base import unpack_texts
 from expunge.models.voter_ensemble import VoterEnsemble
@@ -22,7 +22,7 @@ from expunge.services.clock import LEASE_CLOCK
 from expunge.services.predictor import scoring
 from expunge.services.predictor.batcher import WaitLimits
 from expunge.services.predictor.weight_sharing import open_shared_file
-from expunge.storage.objects import compute_digest
+from expunge.storage.objects.interface import compute_digest
 from tests.support.fake_serving import (
     GRANTOR_NAMES,
     FakeControlPlane,

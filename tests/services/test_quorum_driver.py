@@ -13,7 +13,7 @@ from expunge.services.controller.quorum_driver import QuorumDriver
 from expunge.services.controller.quorum_probe import PROBE_TIMEOUT_SECONDS
 from expunge.storage.quorum_view import QUORUM_KEY
 from expunge.transport.rpc import RpcPool
-from tests.storage.test_commit_log import FaultyStore
+from tests.storage.metadata.test_commit_log import FaultyStore
 from tests.support.fake_serving import SECRETS, create_config
 
 NODES = tuple(NodeConfig(name, base_port=1000 * index) for index, name in enumerate("abcde", 1))

@@ -35,7 +35,7 @@ from expunge.services.reducer.sum_service import SumService
 from expunge.services.sums import reducer_client
 from expunge.services.sums.protocol import GetSum, SumModels
 from expunge.services.sums.stripes import StripeLayout, encode_stripe
-from expunge.storage.object_client import ObjectClient
+from expunge.storage.objects.client import ObjectClient
 from expunge.transport import rpc
 from expunge.transport.rpc import BulkRequest, RpcPool
 from tests.support.store_cluster import run_store_cluster

@@ -16,8 +16,8 @@ from expunge.services.controller.quorum_driver import QuorumDriver
 from expunge.services.controller.quorum_probe import QuorumProbe
 from expunge.services.identity import create_identity
 from expunge.services.leader_client import LeaderClient
-from expunge.storage.commit_log import read_position
-from tests.storage.test_commit_log import FaultyStore
+from expunge.storage.metadata.commit_log import read_position
+from tests.storage.metadata.test_commit_log import FaultyStore
 from tests.support.fake_serving import SECRETS, create_config
 from tests.support.waiting import WAIT_SECONDS, wait_until_async
 

@@ -10,14 +10,14 @@ import pytest
 from msgspec.structs import replace
 
 from expunge.config import EnsembleConfig
-from expunge.data.tombstones import TombstoneIndex, compute_user_hashes
+from expunge.data.tombstones.index import TombstoneIndex, compute_user_hashes
 from expunge.errors import UnavailableError
 from expunge.formats import LedgerHead
 from expunge.services import tombstone_follower
 from expunge.services.tombstone_follower import TombstoneFollower
 from expunge.services.trainer.audit_ledger import AuditLedger
-from expunge.storage import tombstone_files
-from expunge.storage.ledger import Ledger, create_entry_item, get_entry_head, get_parent_head
+from expunge.storage.ledger import tombstone_files
+from expunge.storage.ledger.client import Ledger, create_entry_item, get_entry_head, get_parent_head
 from tests.support.in_memory_shard import create_ledger_entry
 from tests.support.waiting import wait_until_async
 
@@ -64,7 +64,7 @@ def ledger(monkeypatch):
     limits = {"MAX_PRIVATE_ENTRIES": 10, "MAX_DIRECT_ENTRIES": 20, "MAX_READ_BYTES": 2000, "FLUSH_DELAY_SECONDS": 0}
     for name, value in limits.items():
         monkeypatch.setattr(tombstone_follower, name, value)
-    monkeypatch.setattr("expunge.data.tombstone_runs._MIN_RUN_TOMBSTONES", 4)
+    monkeypatch.setattr("expunge.data.tombstones.runs._MIN_RUN_TOMBSTONES", 4)
     return InMemoryLedger()
 
 

@@ -9,14 +9,14 @@ from msgspec.structs import replace
 
 from expunge.cluster.credentials import generate_secrets
 from expunge.config import Config, NodeConfig, ProcessSettings, TrainingConfig
-from expunge.data.tombstone_runs import create_run
+from expunge.data.tombstones.runs import create_run
 from expunge.errors import AttemptClosedError, UnavailableError
 from expunge.formats import ByteRange
 from expunge.protocol import AnnounceJobEnd, FailJob, FinishShardJob, Job, JobAssignment, OfferedJob, PollJobs
 from expunge.services.tombstone_follower import TombstoneFollower
 from expunge.services.trainer.audit_ledger import AuditLedger
 from expunge.services.trainer.server import Trainer
-from expunge.storage.ledger import create_entry_item
+from expunge.storage.ledger.client import create_entry_item
 from tests.support.in_memory_shard import ONE_SHARD, InMemoryShard, compute_expected_digest, create_record
 
 RECORDS = [create_record(f"u{index}", index % 3) for index in range(12)]

@@ -8,7 +8,7 @@ from expunge.formats import LedgerHead
 from expunge.recovery.commit import create_recovery_commit
 from expunge.recovery.evidence import ArchiveContents, Evidence, Inventory, LedgerContents, OldState
 from expunge.recovery.plan import plan_recovery
-from expunge.storage.ledger import get_record_order
+from expunge.storage.ledger.client import get_record_order
 from tests.simulation.checker import ViolationError
 from tests.simulation.kernel import Process
 

@@ -7,11 +7,11 @@ from typing import NamedTuple
 from msgspec.msgpack import Decoder
 
 from expunge import formats
-from expunge.catalog import FOUNDING_ENSEMBLE_ID, Catalog, get_ensemble_id, resolve_catalog
-from expunge.control import purge
-from expunge.control.shard_table import CATALOG_KEY
-from expunge.control.state import HEADER_KEY, BatchRecord, ErasureRecord, HeaderRecord, ShardRecord
-from expunge.data.sealing import RouteCipher
+from expunge.catalog import DEFAULT_ENSEMBLE_ID, Catalog, get_ensemble_id, resolve_catalog
+from expunge.control.erasure import purge
+from expunge.control.state.entities import HEADER_KEY, BatchRecord, ErasureRecord, HeaderRecord, ShardRecord
+from expunge.control.state.shard_table import CATALOG_KEY
+from expunge.data.tombstones.sealing import RouteCipher
 from expunge.errors import InvariantError
 from tests.simulation.ensembles import get_shard_index
 from tests.simulation.kernel import CLOCK_RATES, MAX_UNIX_OFFSET_SECONDS, UNIX_START_SECONDS
@@ -344,7 +344,7 @@ class Checker:
         if shard_index in self._list_shard_indexes(decode_tombstones(erasure.tombstones), math.inf):
             return True
         data, ensemble_id = self.state.get(f"erasure/{erasure.id}"), get_ensemble_id(shard_index)
-        if data is None or ensemble_id == FOUNDING_ENSEMBLE_ID:
+        if data is None or ensemble_id == DEFAULT_ENSEMBLE_ID:
             return False
         return ensemble_id not in RouteCipher(b"").open_routes(decode_erasure(data).sealed_routes, erasure.id)
 

@@ -12,9 +12,9 @@ from expunge.config import (
     QuorumChange,
     ServingConfig,
 )
-from expunge.control.leader import MAX_COMMIT_SECONDS
-from expunge.control.write_batch import Changes
-from expunge.storage.commit_log import COMMIT_NUMBER_KEY, LEADER_KEY, _get_entry_key
+from expunge.control.leader.term import MAX_COMMIT_SECONDS
+from expunge.control.state.write_batch import Changes
+from expunge.storage.metadata.commit_log import COMMIT_NUMBER_KEY, LEADER_KEY, _get_entry_key
 from tests.simulation.archive import ArchiveServer
 from tests.simulation.checker import Checker
 from tests.simulation.controller import Controller

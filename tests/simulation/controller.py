@@ -4,12 +4,12 @@ import math
 from functools import partial
 
 from expunge.control import events
-from expunge.control.leader import HEARTBEAT_SECONDS, POLL_SECONDS, Leader
+from expunge.control.leader.term import HEARTBEAT_SECONDS, POLL_SECONDS, Leader
 from expunge.control.machine import ControlMachine
-from expunge.control.quorum import advance_change, is_change_applied
+from expunge.control.quorum.changes import advance_change, is_change_applied
 from expunge.errors import NotLeaderError, UnavailableError
 from expunge.services.controller.ledger_commands import execute_ledger_command
-from expunge.storage.commit_log import CommitLog, LeadershipLostError, read_position
+from expunge.storage.metadata.commit_log import CommitLog, LeadershipLostError, read_position
 from tests.simulation.event_loop import SimulatedLoop
 from tests.simulation.kernel import Future, Process
 from tests.simulation.ledger import CheckedLedger
@@ -68,15 +68,17 @@ class Controller(Process):
 
     async def _wait_for_leader_timeout(self, log):
         """Follow the log as services/controller/standby.py does, up to the position from which to take over."""
-        position, unchanged_poll_count, has_heard = log.position, 0, False
+        position, unchanged_poll_count, has_received_heartbeat = log.position, 0, False
         while position.leader_id and unchanged_poll_count < TAKEOVER_SECONDS / STANDBY_POLL_SECONDS:
             await self.sleep(STANDBY_POLL_SECONDS)
             leader = self.world.processes[position.leader_id.decode().partition("/")[0]]
-            reply = await self.call(leader.handle_watch, (position.leader_id, has_heard), 0.2)
-            has_heard = not isinstance(reply, UnavailableError)
-            previous_position, position = position, reply if has_heard else await read_position(log.store)
+            reply = await self.call(leader.handle_watch, (position.leader_id, has_received_heartbeat), 0.2)
+            has_received_heartbeat = not isinstance(reply, UnavailableError)
+            previous_position, position = position, reply if has_received_heartbeat else await read_position(log.store)
             log.position = position
-            unchanged_poll_count = unchanged_poll_count + 1 if position == previous_position and not has_heard else 0
+            unchanged_poll_count = (
+                unchanged_poll_count + 1 if position == previous_position and not has_received_heartbeat else 0
+            )
             if self.is_takeover_forced:
                 self.is_takeover_forced = False
                 break

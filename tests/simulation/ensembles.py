@@ -1,9 +1,9 @@
 """An operator who creates, promotes and deletes ensembles, and the placement of simulated users."""
 
 from expunge import protocol
-from expunge.catalog import FOUNDING_ENSEMBLE_ID
+from expunge.catalog import DEFAULT_ENSEMBLE_ID
 from expunge.config import EnsembleConfig, TrainingSpecification
-from expunge.control.state import encode_shard_indexes
+from expunge.control.state.entities import encode_shard_indexes
 
 # The seeds from this one on change the catalog. The lower ones draw no random number for that.
 FIRST_ENSEMBLE_SEED = 1_000_000
@@ -20,9 +20,9 @@ def get_shard_index(ensemble, user):
 
 
 def create_routes(ensembles, users):
-    """Return the shard indexes of the founding ensemble, and the routes of the others."""
+    """Return the shard indexes of the default ensemble, and the routes of the others."""
     routes = {item.id: encode_shard_indexes([get_local_index(item, user) for user in users]) for item in ensembles}
-    return routes.pop(FOUNDING_ENSEMBLE_ID, b""), routes
+    return routes.pop(DEFAULT_ENSEMBLE_ID, b""), routes
 
 
 def choose_change(cluster, random):

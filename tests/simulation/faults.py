@@ -2,8 +2,8 @@
 
 import math
 
-from expunge.control.quorum import MIN_MEMBER_COUNT
-from expunge.storage.commit_log import COMMIT_NUMBER_KEY
+from expunge.control.quorum.changes import MIN_MEMBER_COUNT
+from expunge.storage.metadata.commit_log import COMMIT_NUMBER_KEY
 from tests.simulation.kernel import LinkFault
 from tests.simulation.ledger import LedgerDisk
 from tests.simulation.storage import MetadataServer

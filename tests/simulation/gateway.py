@@ -5,7 +5,7 @@ from array import array
 
 from expunge import formats, protocol
 from expunge.catalog import resolve_catalog
-from expunge.control.state import encode_shard_indexes
+from expunge.control.state.entities import encode_shard_indexes
 from expunge.errors import CatalogChangedError, ConflictError, ExpungeError, NotFoundError, UnavailableError
 from tests.simulation.controller import LeaderCaller
 from tests.simulation.ensembles import create_routes

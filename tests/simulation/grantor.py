@@ -2,8 +2,8 @@
 
 import math
 
-from expunge.control.grantor import Grantor
-from expunge.control.leader import POLL_SECONDS
+from expunge.control.leader.term import POLL_SECONDS
+from expunge.control.quorum.grantor import Grantor
 from expunge.errors import ExpungeError, UnavailableError
 from tests.simulation.kernel import Process
 

@@ -11,8 +11,8 @@ from expunge.errors import ExpungeError
 from expunge.formats import ErasureDetails, LedgerHead
 from expunge.services.ledger.database import LedgerDatabase
 from expunge.services.ledger.node import LedgerNode
-from expunge.storage import ledger
-from expunge.storage.ledger_protocol import LedgerItem
+from expunge.storage.ledger import client as ledger
+from expunge.storage.ledger.protocol import LedgerItem
 from expunge.storage.quorum_view import QuorumView
 from tests.simulation.checker import ViolationError
 from tests.simulation.event_loop import SimulatedLoop

@@ -6,19 +6,19 @@ from msgspec.structs import replace
 
 from expunge.catalog import get_local_index
 from expunge.control import scheduler
-from expunge.control.archive_progress import ArchiveProgress
-from expunge.control.erasures import ErasureTracker
+from expunge.control.erasure.archive_progress import ArchiveProgress
+from expunge.control.erasure.purge import PurgeTracker
+from expunge.control.erasure.tracker import ErasureTracker
 from expunge.control.ingest import IngestTracker
-from expunge.control.leader import Leader
-from expunge.control.purge import PurgeTracker
-from expunge.control.shard_table import ShardTable
+from expunge.control.leader.term import Leader
 from expunge.control.shards import ShardTransitions
+from expunge.control.state.shard_table import ShardTable
 from expunge.recovery import history
 from expunge.recovery.evidence import OldState
 from expunge.services.ledger.node import LedgerNode
 from expunge.services.store.references import GroupReferences, References
 from expunge.services.store.sweeper import Sweeper
-from expunge.storage import ledger
+from expunge.storage.ledger import client as ledger
 from tests.simulation.ensembles import FIRST_ENSEMBLE_SEED
 from tests.simulation.planted_lease_bugs import LEASE_BUGS, PlantedBug
 from tests.simulation.recovery.planted_bugs import RECOVERY_BUGS

@@ -7,15 +7,15 @@ from unittest import mock
 from msgspec import msgpack
 from msgspec.structs import replace
 
-from expunge.control import grantor, lease
-from expunge.control.acknowledgment import GrantorTracker
-from expunge.control.activation import VersionActivator
-from expunge.control.grantor import Grantor
-from expunge.control.leader import Leader
-from expunge.control.lease import Lease
+from expunge.control.leader.term import Leader
+from expunge.control.quorum import grantor, lease
+from expunge.control.quorum.grantor import Grantor
+from expunge.control.quorum.lease import Lease
+from expunge.control.versions.acknowledgment import GrantorTracker
+from expunge.control.versions.activation import VersionActivator
 from expunge.formats import VERSION_KEY, VersionHeader
 from expunge.protocol import GrantorUpdate
-from expunge.storage.commit_log import OLD_REGISTRATION_KEY_RANGE, CommitLog
+from expunge.storage.metadata.commit_log import OLD_REGISTRATION_KEY_RANGE, CommitLog
 from tests.simulation.cluster import FIRST_GRANTOR_SEED
 
 apply_update = Grantor.apply_update

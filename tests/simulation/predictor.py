@@ -8,8 +8,8 @@ from dataclasses import dataclass
 from typing import Any
 
 from expunge import formats, protocol
-from expunge.control.deltas import apply_page_deltas
-from expunge.control.lease import NO_VERSION, Lease
+from expunge.control.quorum.lease import NO_VERSION, Lease
+from expunge.control.state.deltas import apply_page_deltas
 from expunge.errors import ExpungeError
 from tests.simulation.checker import decode_version
 from tests.simulation.controller import LeaderCaller

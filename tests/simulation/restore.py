@@ -4,7 +4,7 @@ import dataclasses
 
 from expunge.control.machine import ControlMachine
 from expunge.control.shards import load_shards
-from expunge.control.state import ShardRecord, decode_shard_indexes
+from expunge.control.state.entities import ShardRecord, decode_shard_indexes
 from expunge.formats import ShardCopy
 from expunge.recovery.commit import create_recovery_commit
 from expunge.recovery.evidence import Consent, Evidence, Inventory, LedgerContents, OldState

@@ -5,10 +5,13 @@ import math
 from types import SimpleNamespace
 from unittest import mock
 
-from expunge.control import background, ensembles, ingest, purge, scheduler, versions
+from expunge.control import ensembles, ingest, scheduler
+from expunge.control.erasure import purge
+from expunge.control.scheduling import background
+from expunge.control.versions import tracker as versions
 from expunge.services.ledger import node
 from expunge.services.store import sweeper
-from expunge.storage import commit_log
+from expunge.storage.metadata import commit_log
 from tests.simulation.checker import ViolationError
 from tests.simulation.cluster import FIRST_GRANTOR_SEED, Cluster
 from tests.simulation.ensembles import FIRST_ENSEMBLE_SEED

@@ -7,7 +7,7 @@ No fault of the metadata store, the ledger, the controllers, the stores or the o
 import math
 from collections import defaultdict
 
-from expunge.control.quorum import has_majority
+from expunge.control.quorum.changes import has_majority
 from tests.simulation.kernel import CLOCK_RATES, UNIX_START_SECONDS, Process
 
 SAMPLE_INTERVAL_SECONDS = 0.15

@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 
 from expunge.errors import ExpungeError, UnavailableError
 from expunge.formats import TOMBSTONE_BYTES, ObjectReference, parse_object_key
-from expunge.storage.commit_log import COMMIT_NUMBER_KEY
+from expunge.storage.metadata.commit_log import COMMIT_NUMBER_KEY
 from tests.simulation.kernel import Future, Process
 
 CALL_TIMEOUT_SECONDS = 0.5

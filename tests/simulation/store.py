@@ -6,9 +6,9 @@ from collections import Counter, defaultdict
 from msgspec import msgpack
 
 from expunge import formats, protocol
-from expunge.control.deltas import apply_view_delta
-from expunge.control.membership import load_previous_directories
-from expunge.data.shard_manifest import CheckpointEntry, ShardManifest
+from expunge.control.nodes.membership import load_previous_directories
+from expunge.control.state.deltas import apply_view_delta
+from expunge.data.objects.shard_manifest import CheckpointEntry, ShardManifest
 from expunge.errors import AttemptClosedError, ExpungeError, ObjectUnavailableError, UnavailableError
 from expunge.format_versions import MANIFEST_FORMAT
 from expunge.services.store.references import References, get_group

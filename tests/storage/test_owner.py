@@ -4,8 +4,8 @@ import pytest
 from msgspec.structs import replace
 
 from expunge.config import BucketPrefix, NodeConfig, Quorum
-from expunge.storage.archive_ownership import is_archive_owner
-from expunge.storage.bucket_owners import is_prefix_owner
+from expunge.storage.archive.ownership import is_archive_owner
+from expunge.storage.bucket.owners import is_prefix_owner
 from expunge.storage.owner import create_directory_location, create_hosts_location
 from expunge.storage.quorum_view import QUORUM_FILE_NAME
 

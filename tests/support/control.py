@@ -4,8 +4,8 @@ from array import array
 
 from expunge import formats, protocol
 from expunge.config import ClusterConfig, Config, EnsembleConfig, ErasureConfig, NodeConfig
+from expunge.control.leader.polls import answer_poll
 from expunge.control.machine import ControlMachine
-from expunge.control.polls import answer_poll
 from expunge.recovery.ledger_merge import compute_head
 from tests.support.invariants import check_invariants
 

@@ -10,7 +10,7 @@ from tests.support.in_memory_shard import Record, create_table
 from tests.support.waiting import WAIT_SECONDS
 
 TEXTS = ["word1 word2 word3", "word4"]
-# It differs from the founding ensemble in the shard count, the placement hash, the slices and the aggregation.
+# It differs from the default ensemble in the shard count, the placement hash, the slices and the aggregation.
 SECOND_CONFIG = {
     "ensemble": {"shard_count": 7, "seed": 5, "slice_days": 45, "aggregation": "mean_logit"},
     "model": {"name": "logistic"},

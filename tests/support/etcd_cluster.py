@@ -15,9 +15,9 @@ from expunge.cluster.deployment import resolve_local_deployment, write_quorum_fi
 from expunge.cluster.ports import reserve_ports
 from expunge.cluster.supervisor import Supervisor
 from expunge.errors import UnavailableError
-from expunge.storage.etcd_connection import EtcdMember, get_managed_url, issue_managed_credentials
-from expunge.storage.metadata import MetadataStore
-from expunge.storage.metadata_backends import open_metadata_store
+from expunge.storage.metadata.backends import open_metadata_store
+from expunge.storage.metadata.etcd_connection import EtcdMember, get_managed_url, issue_managed_credentials
+from expunge.storage.metadata.interface import MetadataStore
 from tests.support.waiting import wait_until
 
 
@@ -71,7 +71,7 @@ class EtcdCluster:
             deployment = replace(self.deployment, node_name=f"node-{index}", trusts_disk=trusts_disk)
             supervisor, stop = Supervisor(deployment), threading.Event()
             if not self._commits_starts:
-                supervisor._keeper.commit_start = AsyncMock()
+                supervisor._synchronizer.commit_start = AsyncMock()
             thread = threading.Thread(target=asyncio.run, args=(supervise_node(supervisor, stop),), daemon=True)
             self._threads[index] = (thread, stop, supervisor)
             thread.start()

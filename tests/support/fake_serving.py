@@ -15,9 +15,9 @@ import numpy as np
 from expunge import formats, protocol
 from expunge.catalog import Catalog
 from expunge.config import ClusterConfig, Config, EnsembleConfig, NodeConfig, ProcessSettings, Secrets, ServingConfig
-from expunge.control.activation import VersionSnapshot
-from expunge.control.earlier_versions import encode_earlier_versions
-from expunge.control.grantor import Grantor, RenewLease
+from expunge.control.quorum.grantor import Grantor, RenewLease
+from expunge.control.versions.activation import VersionSnapshot
+from expunge.control.versions.earlier_versions import encode_earlier_versions
 from expunge.errors import ObjectUnavailableError, UnavailableError
 from expunge.formats import ObjectReference, VersionHeader, VoterPage
 from expunge.models.base import Weights, pack_texts
@@ -31,7 +31,7 @@ from expunge.services.predictor.connections import HttpLimits
 from expunge.services.predictor.server import Predictor, compile_scoring_kernels
 from expunge.services.sums.protocol import GetSum
 from expunge.services.sums.stripes import StripeLayout, encode_stripe
-from expunge.storage.objects import compute_digest
+from expunge.storage.objects.interface import compute_digest
 from expunge.transport.rpc import Ping, RpcPool
 from tests.support.waiting import wait_until_async
 

@@ -13,11 +13,11 @@ from blake3 import blake3
 from msgspec.structs import replace
 
 from expunge.config import EnsembleConfig, TrainingSpecification
-from expunge.data.batches import encode_batch
-from expunge.data.checksums import matches_digest
-from expunge.data.records import REVISION_FIELD, get_record_schema, validate_records
-from expunge.data.shard_manifest import ShardManifest
-from expunge.data.tombstones import TombstoneIndex, compute_key_fingerprint, compute_tombstones
+from expunge.data.objects.batches import encode_batch
+from expunge.data.objects.checksums import matches_digest
+from expunge.data.objects.shard_manifest import ShardManifest
+from expunge.data.records.schema import REVISION_FIELD, get_record_schema, validate_records
+from expunge.data.tombstones.index import TombstoneIndex, compute_key_fingerprint, compute_tombstones
 from expunge.errors import DiskFullError, ExpungeError, ObjectUnavailableError
 from expunge.format_versions import LEDGER_ENTRY_FORMAT
 from expunge.formats import (

@@ -8,7 +8,7 @@ tests run them, and a controller does not.
 from collections import Counter
 
 from expunge.control.machine import ControlMachine
-from expunge.control.state import Erasure, Shard
+from expunge.control.state.entities import Erasure, Shard
 from expunge.errors import InvariantError
 from expunge.formats import EPOCH_SHIFT
 

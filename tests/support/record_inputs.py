@@ -8,9 +8,9 @@ import pyarrow.parquet as pq
 
 from expunge.client.bodies import encode_record_chunks
 from expunge.config import EnsembleConfig
-from expunge.data.arrow_records import VERBATIM_METADATA, decode_arrow_records
-from expunge.data.json_records import decode_json_records
-from expunge.data.readers import RecordMapping, read_records
+from expunge.data.records.arrow_records import VERBATIM_METADATA, decode_arrow_records
+from expunge.data.records.json_records import decode_json_records
+from expunge.files.readers import RecordMapping, read_records
 from tests.support.arrow_streams import encode_stream
 
 FILE_FORMATS = ["csv", "jsonl", "parquet"]

@@ -5,8 +5,8 @@ import dataclasses
 from msgspec.structs import replace
 
 from expunge.config import Config
-from expunge.control.state import HEADER_KEY, ErasureRecord, HeaderRecord, get_erasure_key, get_result_key
-from expunge.control.write_batch import WriteBatch
+from expunge.control.state.entities import HEADER_KEY, ErasureRecord, HeaderRecord, get_erasure_key, get_result_key
+from expunge.control.state.write_batch import WriteBatch
 from expunge.formats import ObjectReference, ShardCopy
 from expunge.recovery.commit import create_recovery_commit
 from expunge.recovery.evidence import (

@@ -13,7 +13,7 @@ from expunge.cluster.credentials import generate_secrets
 from expunge.cluster.ports import reserve_ports
 from expunge.config import PORTS_PER_NODE, BucketPrefix, ClusterConfig, Config, NodeConfig, ProcessSettings, S3Config
 from expunge.control.replicas import get_placement_group, rank_nodes
-from expunge.data.shard_manifest import CheckpointEntry, Partition, Segment, ShardManifest
+from expunge.data.objects.shard_manifest import CheckpointEntry, Partition, Segment, ShardManifest
 from expunge.errors import ForbiddenError, UnavailableError
 from expunge.format_versions import MANIFEST_FORMAT
 from expunge.formats import ByteRange, LedgerEntry, LedgerHead, ObjectReference
@@ -21,9 +21,9 @@ from expunge.protocol import PollSweep, ShardReferences, SweepView
 from expunge.services.ledger.server import run_ledger
 from expunge.services.store.options import StoreOptions
 from expunge.services.store.server import Store
-from expunge.storage.ledger import Ledger, decode_ancestors
-from expunge.storage.object_backends import open_object_store
-from expunge.storage.objects import ObjectStore
+from expunge.storage.ledger.client import Ledger, decode_ancestors
+from expunge.storage.objects.backends import open_object_store
+from expunge.storage.objects.interface import ObjectStore
 from expunge.transport.rpc import RpcPool
 from tests.support.waiting import wait_until_async
 

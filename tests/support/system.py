@@ -10,8 +10,8 @@ import pyarrow as pa
 
 from expunge import Client
 from expunge.config import EnsembleConfig, TrainingSpecification
-from expunge.data.placement import compute_shard_indexes
-from expunge.data.records import get_record_schema
+from expunge.data.records.placement import compute_shard_indexes
+from expunge.data.records.schema import get_record_schema
 from expunge.models.base import pack_texts
 from expunge.models.ensemble import create_ensemble
 from expunge.models.weights import compute_weights_digest

@@ -1,6 +1,6 @@
 """The gap check of the ledger archive after a block boundary, on real processes."""
 
-from expunge.storage.ledger_archive import SEQUENCES_PER_BLOCK
+from expunge.storage.archive.ledger_archive import SEQUENCES_PER_BLOCK
 from tests.support.waiting import wait_until
 from tests.system.test_ledger_archive_recovery import create_archive_config
 

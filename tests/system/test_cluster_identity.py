@@ -18,7 +18,7 @@ from expunge.config import BucketPrefix, S3Config
 from expunge.errors import ExpungeError, InvariantError, UnavailableError
 from expunge.protocol import GetLedgerHead
 from expunge.services.leader_client import LeaderClient
-from expunge.storage.restore_files import RESTORE_MARKER_FILE_NAME
+from expunge.storage.objects.restore_files import RESTORE_MARKER_FILE_NAME
 from expunge.transport.rpc import RpcPool
 from tests.support.commands import get_json_output, run_expunge
 from tests.support.disks import create_canary, replace_directory

@@ -7,7 +7,7 @@ import pyarrow.parquet as pq
 
 from expunge import Client
 from expunge.cli.commands.evaluate import fetch_records_per_shard
-from expunge.data.synthetic import SyntheticData
+from expunge.files.synthetic import SyntheticData
 from expunge.models.arrow_inputs import get_inputs
 from expunge.models.ensemble import create_ensemble
 from expunge.training.audit import train_records

@@ -5,8 +5,8 @@ import signal
 import time
 
 from expunge.cluster.deployment import resolve_local_deployment
-from expunge.storage.commit_log import read_position
-from expunge.storage.metadata_backends import open_metadata_store
+from expunge.storage.metadata.backends import open_metadata_store
+from expunge.storage.metadata.commit_log import read_position
 from tests.support.system import create_config
 from tests.support.waiting import wait_until
 

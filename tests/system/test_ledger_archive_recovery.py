@@ -322,7 +322,7 @@ def test_restore_from_old_disks_purges_again(start_cluster, tmp_path):
     cluster.stop()
     replace_directory(cluster.data_directory, tmp_path / "snapshot")
     arguments = ["restore", "--from-disks", "--data-directory", cluster.data_directory]
-    crash_point = "expunge.storage.commit_log:CommitLog.stop_serving"
+    crash_point = "expunge.storage.metadata.commit_log:CommitLog.stop_serving"
     assert subprocess.run([sys.executable, "-c", CRASHING_COMMAND, crash_point, *arguments]).returncode == 9
     # Only checkpoints and models are left of u1, as on the disks of a cluster with a bucket.
     for path in [*cluster.data_directory.rglob("*-segment*"), *cluster.data_directory.rglob("*-batch")]:

@@ -51,7 +51,7 @@ def test_constructor_of_a_plug_in_does_not_change_the_weights_of_another(start_c
         model = {"name": second_model_name, "options": {"pause_path": str(tmp_path / "absent")}}
         build_ensemble(client, "next", {"model": model})
         client.wait_until_settled(WAIT_SECONDS)
-    cluster.start()  # A new trainer has constructed only the founding ensemble's plug-in.
+    cluster.start()  # A new trainer has constructed only the default ensemble's plug-in.
     with cluster.create_client() as client:
         pause_path.touch()
         client.ingest([create_record("author", 9) | {"text": "long slice"}])

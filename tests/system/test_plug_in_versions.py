@@ -98,13 +98,13 @@ def test_worker_needs_the_plug_ins_of_the_current_ensembles(start_cluster, plug_
 def test_worker_needs_no_plug_in_of_a_deleted_ensemble(start_cluster, plug_in_directory, tmp_path):
     cluster = start_cluster(create_config(extra=PLUG_IN_TABLE), node_count=1)
     with cluster.create_client() as client:
-        replace_founding_ensemble(client)
+        replace_default_ensemble(client)
         with start_worker(cluster, tmp_path, None, "--slots=1", "--predictors=1") as worker:
             assert "predictor_url" in worker.read_announcement()
             wait_until(lambda: any(item.trainer_count and item.predictor_count for item in client.get_status().workers))
 
 
-def replace_founding_ensemble(client):
+def replace_default_ensemble(client):
     client.ingest(RECORDS)
     build_ensemble(client, "second")
     client.promote_ensemble("second")
@@ -139,7 +139,7 @@ def test_status_names_the_running_worker_whose_predictor_lacks_a_plug_in(start_c
 def test_cluster_starts_without_the_plug_in_of_a_deleted_ensemble(start_cluster, plug_in_directory):
     cluster = start_cluster(create_config(extra=PLUG_IN_TABLE), node_count=1)
     with cluster.create_client() as client:
-        replace_founding_ensemble(client)
+        replace_default_ensemble(client)
         install_plug_in(plug_in_directory, None)
         cluster.start()
         check_ensembles(client, RECORDS, ["second"])
@@ -148,7 +148,7 @@ def test_cluster_starts_without_the_plug_in_of_a_deleted_ensemble(start_cluster,
 def test_restore_needs_no_plug_in_of_a_deleted_ensemble(start_cluster, plug_in_directory, tmp_path):
     cluster = start_cluster(create_config(extra=PLUG_IN_TABLE), node_count=1)
     with cluster.create_client() as client:
-        replace_founding_ensemble(client)
+        replace_default_ensemble(client)
         run_backup(cluster, tmp_path / "backup")
         cluster.stop()
         install_plug_in(plug_in_directory, None)
@@ -180,7 +180,7 @@ def test_restore_without_a_data_directory_keeps_the_plug_in_version(node_config_
 
 def test_restore_without_a_data_directory_needs_no_deleted_plug_in(node_config_path, plug_in_directory, tmp_path):
     with run_nodes(tmp_path, ["a"]) as client:
-        replace_founding_ensemble(client)
+        replace_default_ensemble(client)
     install_plug_in(plug_in_directory, None)
     with run_nodes(tmp_path, ["a"], "--restore"):
         get_json_output("restore", "--from-disks", "--config", node_config_path)
@@ -201,7 +201,7 @@ def test_empty_node_joins_with_another_version_of_a_deleted_plug_in(plug_in_dire
     with MachineCluster(tmp_path, extra_tables=PLUG_IN_TABLE) as cluster:
         cluster.start_nodes()
         with cluster.create_client() as client:
-            replace_founding_ensemble(client)
+            replace_default_ensemble(client)
             install_plug_in(plug_in_directory, "2")
             cluster.install_node("d")
             cluster.start_nodes("d")

@@ -7,7 +7,7 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from expunge.data.records import get_record_schema
+from expunge.data.records.schema import get_record_schema
 from expunge.models.base import pack_texts
 from expunge.models.registry import describe_environment, load_model
 from expunge.models.weights import encode_sparse_weights

@@ -28,7 +28,7 @@ from tests.support.workers import run_worker
 
 SEEDS = [int(seed) for seed in os.environ.get("EXPUNGE_HISTORY_SEEDS", "0").split(",")]
 INITIAL_MAX_AGE_DAYS = 400
-FOUNDING_SLICE_DAYS = 30
+INITIAL_SLICE_DAYS = 30
 
 
 def create_retention_config(max_age_days):
@@ -55,7 +55,7 @@ class HistoryDriver:
         self.generator = self.history.generator
         self.max_age_days = INITIAL_MAX_AGE_DAYS
         self.ensemble_configs = {}
-        self.step_days = self.promoted_slice_days = FOUNDING_SLICE_DAYS
+        self.step_days = self.promoted_slice_days = INITIAL_SLICE_DAYS
         self.backup_directory = None
 
     def run_command(self, *arguments):
@@ -140,7 +140,7 @@ class HistoryDriver:
 
     def restart_with_shorter_retention(self):
         self.max_age_days = get_current_day() - self.history.cutoff_day - self.generator.randint(70, 100)
-        self.step_days = min(FOUNDING_SLICE_DAYS, self.promoted_slice_days)
+        self.step_days = min(INITIAL_SLICE_DAYS, self.promoted_slice_days)
         self.cluster.config_text = create_retention_config(self.max_age_days)
         self.cluster.start()
         with self.cluster.create_client() as client:

@@ -7,7 +7,7 @@ from contextlib import ExitStack
 import obstore
 import pytest
 
-from expunge.storage.s3_client import create_store
+from expunge.storage.bucket.s3_client import create_store
 from tests.support.commands import get_json_output, run_expunge
 from tests.support.disks import create_canary
 from tests.support.waiting import wait_until

@@ -12,7 +12,7 @@ from datetime import timedelta
 import pyarrow as pa
 
 from expunge.config import EnsembleConfig
-from expunge.data.placement import compute_shard_indexes
+from expunge.data.records.placement import compute_shard_indexes
 from tests.support.in_memory_shard import create_record
 from tests.support.waiting import WAIT_SECONDS, wait_until
 

@@ -17,7 +17,7 @@ from expunge.errors import ForbiddenError, InvalidInputError, UnauthorizedError
 from expunge.format_versions import PROTOCOL_VERSION
 from expunge.formats import ObjectReference
 from expunge.services.worker.protocol import ENROLLMENT_PATH, Enrollment, PutObject, ReadServingKeys
-from expunge.storage.ledger_protocol import ReadItems
+from expunge.storage.ledger.protocol import ReadItems
 from expunge.transport.rpc import RpcPool
 from tests.support.commands import get_json_output, run_expunge
 from tests.support.machines import MachineCluster

@@ -6,7 +6,7 @@ from concurrent.futures import CancelledError
 import pytest
 
 from expunge.config import EnsembleConfig, TrainingSpecification
-from expunge.data.placement import compute_shard_indexes
+from expunge.data.records.placement import compute_shard_indexes
 from expunge.training import batch_windows, checkpoints, segment_writer, shard_update
 from expunge.training.shard_records import read_shard_records
 from tests.support.in_memory_shard import InMemoryShard, Record, compute_expected_digest, create_record, create_table

@@ -10,9 +10,9 @@ import pyarrow.parquet as pq
 import pytest
 
 from expunge.config import EnsembleConfig, TrainingSpecification
-from expunge.data.checksums import compute_checksum
-from expunge.data.segments import decode_segment, encode_segment, get_segment_schema
-from expunge.data.shard_manifest import Partition, ShardManifest
+from expunge.data.objects.checksums import compute_checksum
+from expunge.data.objects.segments import decode_segment, encode_segment, get_segment_schema
+from expunge.data.objects.shard_manifest import Partition, ShardManifest
 from expunge.errors import DiskFullError, ObjectUnavailableError, UnavailableError
 from expunge.models.registry import load_model
 from expunge.models.weights import decode_weights, encode_weights

@@ -5,7 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from expunge.config import EnsembleConfig, TrainingSpecification
-from expunge.data.object_kinds import get_object_kind
+from expunge.data.objects.object_kinds import get_object_kind
 from expunge.models.base import Texts
 from expunge.models.logistic import LogisticModel
 from expunge.training import batch_windows, segment_writer, shard_update, slice_training

@@ -6,7 +6,7 @@ from datetime import UTC, datetime
 import pytest
 from msgspec.structs import replace
 
-from expunge.catalog import create_founding_catalog
+from expunge.catalog import create_default_catalog
 from expunge.formats import Batch
 from expunge.training import batch_windows, record_filter, segment_writer, shard_update
 from expunge.training.jobs import run_job
@@ -21,7 +21,7 @@ ACTIONS = ["ingest", "correct", "correct", "replay", "erase", "expire", "train",
 
 def copy_shard(shard):
     """Return the shard that a copy job builds from `shard`."""
-    job = replace(shard.create_job("copy"), copy_targets=create_founding_catalog(ONE_SHARD).ensembles)
+    job = replace(shard.create_job("copy"), copy_targets=create_default_catalog(ONE_SHARD).ensembles)
     target = InMemoryShard()
     target.tombstones, target.cutoff_day = shard.tombstones, shard.cutoff_day
     for batch in run_job(shard.create_context(job)).batches:

@@ -5,13 +5,13 @@ import random
 import pytest
 from msgspec.structs import replace
 
-from expunge.catalog import Catalog, EnsembleDefinition, create_founding_catalog
+from expunge.catalog import Catalog, EnsembleDefinition, create_default_catalog
 from expunge.cluster.backup.surviving_disks import SurvivingDisks
-from expunge.data.batches import find_shard_range
-from expunge.data.object_kinds import ObjectKind, get_object_kind
+from expunge.data.objects.batches import find_shard_range
+from expunge.data.objects.object_kinds import ObjectKind, get_object_kind
 from expunge.formats import BATCH_GROUP, EPOCH_SHIFT, ByteRange, LedgerHead
 from expunge.models.registry import load_model
-from expunge.storage.partial_copies import encode_partial_copy, get_partial_copy_key
+from expunge.storage.objects.partial_copies import encode_partial_copy, get_partial_copy_key
 from expunge.training.disk_records import read_stored_batch, read_stored_manifests, read_stored_segment
 from expunge.training.jobs import run_job
 from expunge.training.shard_copy import ShardCopier
@@ -64,9 +64,7 @@ def create_restorer(shard):
 def restore_shard(shard, backup=None, partial_tables=()):
     """Replace the objects and references of `shard` with the restored ones."""
     disks = InMemoryDisks(shard.objects.data)
-    batches = [
-        read_stored_batch(disks, key, create_founding_catalog(ONE_SHARD)) for key in disks.list_keys(BATCH_GROUP)
-    ]
+    batches = [read_stored_batch(disks, key, create_default_catalog(ONE_SHARD)) for key in disks.list_keys(BATCH_GROUP)]
     shard.objects = InMemoryObjects()
     restored = create_restorer(shard).restore_shard(
         0, backup, DiskShard(disks, read_stored_manifests(disks, 0), batches, partial_tables), shard.objects
@@ -157,7 +155,7 @@ def test_flipped_bit_never_changes_a_record(kind):
         damaged_byte = data[offset] ^ 1 << generator.randrange(8)
         disks = InMemoryDisks({key: data[:offset] + bytes([damaged_byte]) + data[offset + 1 :]})
         if kind is ObjectKind.BATCH:
-            assert read_stored_batch(disks, key, create_founding_catalog(ONE_SHARD)) is None, f"{offset=}"
+            assert read_stored_batch(disks, key, create_default_catalog(ONE_SHARD)) is None, f"{offset=}"
         else:
             table = read_stored_segment(disks, key, 0, ONE_SHARD.ensemble)
             assert table is None or table.equals(expected_table), f"{offset=}"

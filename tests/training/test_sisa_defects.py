@@ -5,7 +5,7 @@ from concurrent.futures import CancelledError
 import numpy as np
 import pytest
 
-from expunge.data.segments import decode_segment
+from expunge.data.objects.segments import decode_segment
 from expunge.models.registry import load_model
 from expunge.models.weights import compute_weights_digest
 from expunge.training import checkpoint_packs, checkpoints

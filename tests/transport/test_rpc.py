@@ -172,7 +172,7 @@ async def test_reads_from_a_silent_peer_end_long_before_their_timeout_until_it_a
         with pytest.raises(UnavailableError, match="answers no ping"):
             await pool.call(HOST, port, ReadZeros(0), 600)
     await server.start(HOST, port)
-    await wait_until_async(lambda: not pool._silent_addresses)
+    await wait_until_async(lambda: not pool._unresponsive_addresses)
     assert await pool.call(HOST, port, ReadZeros(0), 60) == b""
     await pool.close()
     await server.close()

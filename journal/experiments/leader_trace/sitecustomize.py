@@ -5,7 +5,7 @@ import sys
 import time
 
 if sys.orig_argv[-1].endswith("/controller"):
-    from expunge.control.leader import Leader
+    from expunge.control.leader.term import Leader
 
     handle_event, trace_file = Leader.handle_event, open(os.environ["LEADER_TRACE"], "a", buffering=1)  # noqa: SIM115
 
@@ -25,7 +25,7 @@ if sys.orig_argv[-1].endswith("/controller"):
 
     Leader.handle_event = trace_event
 elif "/predictor" in sys.orig_argv[-1]:
-    from expunge.control.lease import Lease
+    from expunge.control.quorum.lease import Lease
 
     apply_version, trace_file = Lease.apply_version, open(os.environ["LEADER_TRACE"], "a", buffering=1)  # noqa: SIM115
 

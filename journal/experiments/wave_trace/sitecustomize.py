@@ -83,7 +83,7 @@ if ROLE.startswith("trainer"):
 
     server.run_job, server.Trainer._run_attempt = trace_job, trace_attempt
 elif ROLE == "controller":
-    from expunge.control.leader import Leader
+    from expunge.control.leader.term import Leader
 
     handle_event = Leader.handle_event
 

@@ -8,9 +8,9 @@ import pyarrow as pa
 
 from expunge.api import IngestResult
 from expunge.client.sync_client import Client
-from expunge.data.arrow_records import encode_arrow_records
-from expunge.data.parallel import DEFAULT_THREAD_COUNT, map_in_threads
-from expunge.data.records import concatenate_records
+from expunge.data.kernels.parallel import DEFAULT_THREAD_COUNT, map_in_threads
+from expunge.data.records.arrow_records import encode_arrow_records
+from expunge.data.records.schema import concatenate_records
 from expunge.errors import DiskFullError, RequestTooLargeError, UnavailableError
 
 # Each request becomes one batch object with a range for every shard, so larger requests mean fewer small reads.

@@ -9,8 +9,8 @@ from collections.abc import Sequence
 from expunge.cli.list_checks import find_known_users
 from expunge.cli.user_lists import UserChunk
 from expunge.client.sync_client import Client
-from expunge.data.id_forms import STRUCTURED_TEXT, compute_form, sample_by_form
 from expunge.errors import InvalidInputError
+from expunge.files.lists.id_forms import STRUCTURED_TEXT, compute_form, sample_by_form
 
 # Any run of characters that an address lacks; only spaces; and any but those of `auth0|7` or `@ann:example.org`.
 _SEPARATORS = [re.compile(pattern) for pattern in (r"[^\w.@+-]+", r"\s+", r"\s*[^\w\s.@:|+-]+\s*")]

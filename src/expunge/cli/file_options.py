@@ -4,10 +4,10 @@ from dataclasses import dataclass
 
 from cyclopts import Parameter
 
-from expunge.data.record_mapping import RecordMapping
+from expunge.files.record_mapping import RecordMapping
 
 
 @Parameter(name="*", group="File options")
 @dataclass(frozen=True, kw_only=True)
 class FileOptions(RecordMapping):
-    """Pass an instance as the `mapping` of `expunge.data.readers.read_records`."""
+    """Pass an instance as the `mapping` of `expunge.files.readers.read_records`."""

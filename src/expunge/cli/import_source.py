@@ -15,14 +15,9 @@ import pyarrow.compute as pc
 from expunge.api import MAX_INGEST_RECORDS, RecordKey
 from expunge.client.sync_client import Client
 from expunge.config import EnsembleConfig
-from expunge.data.arrow_records import VERBATIM_METADATA
-from expunge.data.placement import match_unset_dates
-from expunge.data.readers import RecordBlock, RecordMapping, read_blocks
-from expunge.data.readers.blocks import RowErrors
-from expunge.data.readers.exports import is_parquet_export
-from expunge.data.readers.files import create_input_checks
-from expunge.data.records import ID_FIELDS, TIMESTAMP_TYPE, add_revision_column
-from expunge.data.retention_dates import (
+from expunge.data.records.arrow_records import VERBATIM_METADATA
+from expunge.data.records.placement import match_unset_dates
+from expunge.data.records.retention_dates import (
     KEEP_UNDATED_METADATA,
     NO_ORIGINAL_REASON,
     ORIGINAL_COLUMNS,
@@ -30,7 +25,12 @@ from expunge.data.retention_dates import (
     find_originals,
     match_undated_corrections,
 )
+from expunge.data.records.schema import ID_FIELDS, TIMESTAMP_TYPE, add_revision_column
 from expunge.errors import RequestTooLargeError
+from expunge.files.readers import RecordBlock, RecordMapping, read_blocks
+from expunge.files.readers.blocks import RowErrors
+from expunge.files.readers.exports import is_parquet_export
+from expunge.files.readers.files import create_input_checks
 
 
 class ImportSource:

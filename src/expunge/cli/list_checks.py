@@ -6,7 +6,7 @@ from expunge.api import MAX_ERASURE_IDS
 from expunge.cli.user_lists import UserChunk
 from expunge.client.sync_client import Client
 from expunge.config import IdType
-from expunge.data.ids import normalize_id
+from expunge.data.records.ids import normalize_id
 from expunge.errors import InvalidInputError, RequestTooLargeError, UnavailableError
 from expunge.privacy.bodies import UserMatches
 

@@ -12,15 +12,15 @@ from msgspec.structs import replace
 
 from expunge.cli.record_partition import RecordPartition
 from expunge.config import EnsembleConfig, TrainingSpecification
-from expunge.data.parallel import map_in_threads
-from expunge.data.placement import (
+from expunge.data.kernels.parallel import map_in_threads
+from expunge.data.objects.revisions import collect_markers, merge_markers, remove_superseded_records
+from expunge.data.records.placement import (
     compute_record_hashes,
     compute_shard_indexes,
     compute_slice_indexes,
     order_distinct_records,
 )
-from expunge.data.records import concatenate_records
-from expunge.data.revisions import collect_markers, merge_markers, remove_superseded_records
+from expunge.data.records.schema import concatenate_records
 from expunge.errors import InvalidInputError
 from expunge.models.base import Weights
 from expunge.models.ensemble import Ensemble, create_ensemble

@@ -3,8 +3,8 @@
 from msgspec import Struct
 
 from expunge.cli.output import format_table
-from expunge.control.planning.prediction import OrdinaryPrediction, WavePrediction
-from expunge.control.planning.workload import Layout, WaveShape, Workload
+from expunge.planning.prediction import OrdinaryPrediction, WavePrediction
+from expunge.planning.workload import Layout, WaveShape, Workload
 
 SHAPE_DESCRIPTIONS = {"new": "New accounts", "adjacent": "Old accounts, adjacent ids", "uniform": "Uniform accounts"}
 

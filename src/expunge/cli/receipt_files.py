@@ -12,7 +12,7 @@ from expunge.cli.user_lists import UserChunk
 from expunge.cli.user_results import write_csv
 from expunge.client.sync_client import Client
 from expunge.cluster.files import create_private_directory, open_private
-from expunge.data.parallel import map_in_threads
+from expunge.data.kernels.parallel import map_in_threads
 from expunge.errors import InvalidInputError
 from expunge.formats import ERASURE_STATES
 from expunge.privacy.bodies import MAX_RECEIPT_USERS, SignedReceipt

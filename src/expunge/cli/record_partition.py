@@ -8,10 +8,10 @@ from typing import BinaryIO
 import numpy as np
 import pyarrow as pa
 
-from expunge.data.arrow_records import encode_arrow_records
-from expunge.data.parallel import map_in_threads
-from expunge.data.placement import group_rows
-from expunge.data.records import concatenate_records
+from expunge.data.kernels.parallel import map_in_threads
+from expunge.data.records.arrow_records import encode_arrow_records
+from expunge.data.records.placement import group_rows
+from expunge.data.records.schema import concatenate_records
 
 MAX_BUFFER_BYTES = 128 * 1024**2
 

@@ -4,8 +4,8 @@ import csv
 from pathlib import Path
 from typing import TextIO
 
-from expunge.data.readers import RejectedRow
-from expunge.data.spreadsheet_cells import escape_cell
+from expunge.data.records.spreadsheet_cells import escape_cell
+from expunge.files.readers import RejectedRow
 
 
 class RejectsWriter:

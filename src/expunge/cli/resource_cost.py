@@ -2,10 +2,10 @@
 
 from expunge.cli.plan_report import ResourcePlan
 from expunge.cli.training_cost import ModelBytes
-from expunge.control.planning.recommendation import estimate_disk_bytes
-from expunge.control.planning.workload import Layout, Workload
 from expunge.control.replicas import REPLICA_COUNT
 from expunge.control.scheduler import SUMMED_INGEST_INTERVAL_SECONDS, get_ingest_interval_seconds
+from expunge.planning.recommendation import estimate_disk_bytes
+from expunge.planning.workload import Layout, Workload
 from expunge.services.store.options import BUFFER_MEMORY_SHARE, CACHE_MEMORY_SHARE
 from expunge.services.store.write_behind import RESIDENT_BYTES_PER_CHECKPOINT_BYTE
 from expunge.training.jobs import compute_durable_slice_seconds

@@ -10,7 +10,7 @@ import pyarrow as pa
 from expunge.api import MAX_PREDICT_INPUTS, Prediction
 from expunge.cli.bulk_ingest import split_table
 from expunge.client.sync_client import Client
-from expunge.data.parallel import map_in_threads
+from expunge.data.kernels.parallel import map_in_threads
 from expunge.errors import InvalidInputError
 
 MAX_REQUEST_BYTES = 1024**2

@@ -5,7 +5,7 @@ import time
 from typing import NamedTuple
 
 from expunge.config import TrainingSpecification
-from expunge.data.synthetic import SyntheticData
+from expunge.files.synthetic import SyntheticData
 from expunge.models.arrow_inputs import get_inputs
 from expunge.models.base import select_inputs
 from expunge.models.conformance import Slice, create_slices

@@ -12,11 +12,11 @@ from typing import NamedTuple
 from cyclopts import Parameter
 
 from expunge.api import MAX_ERASURE_IDS
-from expunge.data.id_lists import UserIdEntry, check_listed_ids
-from expunge.data.ids import trim_id
-from expunge.data.list_ambiguities import Ambiguity
-from expunge.data.user_id_mapping import UserIdMapping
+from expunge.data.records.id_lists import UserIdEntry, check_listed_ids
+from expunge.data.records.ids import trim_id
 from expunge.errors import InvalidInputError
+from expunge.files.lists.list_ambiguities import Ambiguity
+from expunge.files.lists.user_id_mapping import UserIdMapping
 
 
 @Parameter(name="*", group="File options")
@@ -97,7 +97,7 @@ def read_user_chunks(arguments: Sequence[str], paths: Sequence[Path], mapping: U
         sources.setdefault(user_id, Source("", position))
     for path in paths:
         # The readers load Arrow, which an erasure of arguments does not need.
-        from expunge.data.readers.user_ids import read_user_ids
+        from expunge.files.lists.user_ids import read_user_ids
 
         entries, description, file_ambiguities = read_user_ids(path, mapping)
         ambiguities += [item._replace(message=f"{path}: {item.message}") for item in file_ambiguities]

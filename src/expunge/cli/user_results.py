@@ -12,7 +12,7 @@ from expunge.api import ErasureInfo
 from expunge.cli.list_checks import find_repeated_spellings
 from expunge.cli.output import format_table
 from expunge.cli.user_lists import UserChunk
-from expunge.data.spreadsheet_cells import escape_cell
+from expunge.data.records.spreadsheet_cells import escape_cell
 from expunge.privacy.bodies import UserMatches
 
 MAX_LISTED_IDS = 20

@@ -12,8 +12,9 @@ from expunge.cluster.files import create_private_directory
 from expunge.cluster.ports import is_listening
 from expunge.config import Config, ProcessSettings
 from expunge.errors import InvalidInputError, UnavailableError
-from expunge.storage.archive_ownership import is_archive_superseded, is_owner_directory_absent, supersede_archives
-from expunge.storage.archive_search import (
+from expunge.storage.archive.ledger_archive import IdRules, ShardLayout
+from expunge.storage.archive.ownership import is_archive_superseded, is_owner_directory_absent, supersede_archives
+from expunge.storage.archive.search import (
     UNKNOWN_ID_RULES_MESSAGE,
     create_archive_record,
     describe_archive,
@@ -25,7 +26,6 @@ from expunge.storage.archive_search import (
     get_shard_layout,
     open_location,
 )
-from expunge.storage.ledger_archive import IdRules, ShardLayout
 from expunge.storage.owner import ClusterLocation, Owner, read_cluster_location
 from expunge.storage.quorum_view import QUORUM_FILE_NAME
 

@@ -22,7 +22,7 @@ from expunge.cluster.files import write_private_file
 from expunge.config import BucketPrefix, ClusterConfig, Quorum, Secrets
 from expunge.errors import InvalidInputError, UnavailableError
 from expunge.services.peer_storage import fetch_storage_reports
-from expunge.storage.bucket_owners import OwnerRecords, is_prefix_owner
+from expunge.storage.bucket.owners import OwnerRecords, is_prefix_owner
 from expunge.storage.owner import ClusterLocation, Owner, create_hosts_location, list_addresses
 
 logger = logging.getLogger(__name__)

@@ -14,8 +14,8 @@ from msgspec.structs import asdict, replace
 
 from expunge.cluster.archive_location import get_default_archive_directory
 from expunge.cluster.credentials import generate_secrets, read_secrets, write_secrets
+from expunge.cluster.defaults import fill_omitted_keys, list_omitted_keys
 from expunge.cluster.files import read_versioned_json, write_private_file
-from expunge.cluster.founding import fill_omitted_keys, list_omitted_keys
 from expunge.cluster.resource_limits import compute_default_slot_count, count_usable_memory_bytes
 from expunge.cluster.validation import check_cluster_config
 from expunge.config import (
@@ -37,7 +37,7 @@ from expunge.config import (
     check_json_values,
     load_config,
 )
-from expunge.control.quorum import compute_majority_size
+from expunge.control.quorum.changes import compute_majority_size
 from expunge.errors import InvalidInputError
 from expunge.format_versions import CLUSTER_FILE_FORMAT, QUORUM_FILE_FORMAT
 from expunge.formats import ClusterIdentity
@@ -83,7 +83,7 @@ class Deployment:
     # The path that the operator gave for `data_directory` includes a symbolic link.
     is_behind_link: bool = False
     model_error: str = ""
-    # Why this machine lacks the founding ensemble's model in the cluster's version. That ensemble may be deleted.
+    # Why this machine lacks the default ensemble's model in the cluster's version. That ensemble may be deleted.
     missing_model_error: str = ""
     # The version of that model, if it was read from the peers. It overrides that of the data directory.
     inherited_model_version: str = ""
@@ -133,14 +133,14 @@ class Deployment:
         """Return the record in the data directory, or else the one with which a new cluster would be founded."""
         cluster, stored = self.config.cluster, read_stored_cluster(self.data_directory)
         content = read_quorum_file(self.data_directory / QUORUM_FILE_NAME)
-        if content and content.quorum.is_founded():
+        if content and content.quorum.is_bootstrapped():
             quorum = content.quorum
         elif stored and not stored.has_quorum_file:
             quorum = Quorum(FIRST_QUORUM_GENERATION, stored.config.cluster.nodes[:MIN_QUORUM_SIZE])
         else:
             # One machine of several cannot tell a new cluster from a lost disk, so it must ask its peers.
             is_only_machine = self.node_name is None or len(cluster.nodes) == 1
-            return Quorum(FIRST_QUORUM_GENERATION if is_only_machine else 0, cluster.list_founding_members())
+            return Quorum(FIRST_QUORUM_GENERATION if is_only_machine else 0, cluster.list_initial_members())
         if stored is None or cluster.has_managed_etcd():  # Managed etcd stores the addresses.
             return quorum
         # The higher generation of a move replaces the peers' records, and owns the archive and the bucket prefix.
@@ -295,7 +295,7 @@ def resolve_node_deployment(
 
 
 def read_model_version(deployment: Deployment) -> str:
-    """Return the cluster's version of the founding ensemble's model, or an empty string if it is unknown."""
+    """Return the cluster's version of the default ensemble's model, or an empty string if it is unknown."""
     stored = read_stored_cluster(deployment.data_directory)
     # An omitted model name or version changes when a new directory inherits it from its peers or from a backup.
     stored_version = stored.model_version if stored and stored.config.model == deployment.config.model else ""
@@ -443,7 +443,7 @@ def _check_node_changes(deployment: Deployment, stored_nodes: tuple[NodeConfig, 
     quorum = deployment.read_quorum()
     # `nodes` may also be short while a lost member of a larger cluster is being replaced.
     was_larger = len(quorum.members) + (quorum.generation > FIRST_QUORUM_GENERATION) >= MIN_QUORUM_SIZE
-    has_fixed_nodes = not (quorum.is_founded() and was_larger) and len(stored_nodes) < MIN_QUORUM_SIZE
+    has_fixed_nodes = not (quorum.is_bootstrapped() and was_larger) and len(stored_nodes) < MIN_QUORUM_SIZE
     if has_fixed_nodes and names != stored_names:
         raise InvalidInputError(
             f"the cluster in {directory} has fewer than {MIN_QUORUM_SIZE} nodes, and cannot change them from"

@@ -11,7 +11,7 @@ import msgspec
 from expunge.cluster.deployment import Deployment
 from expunge.cluster.files import write_private_file
 from expunge.errors import InvalidInputError
-from expunge.storage.archive_search import NO_LOCATION
+from expunge.storage.archive.search import NO_LOCATION
 
 LOCATION_FILE_NAME = "location.json"
 

@@ -12,7 +12,7 @@ from typing import Any
 import msgspec
 from msgspec.structs import asdict, replace
 
-from expunge.cluster.founding import fill_omitted_keys
+from expunge.cluster.defaults import fill_omitted_keys
 from expunge.cluster.preparation import prepare_model_in_process
 from expunge.config import Config, TrainingSpecification
 from expunge.errors import ExpungeError, InvalidInputError

@@ -12,7 +12,7 @@ import msgspec
 
 from expunge.errors import InvalidInputError
 from expunge.format_versions import Format
-from expunge.storage.durability import replace_file
+from expunge.storage.disk.durability import replace_file
 
 # The processes of a supervisor that was just killed may hold the lock and the ports for a moment.
 RELEASE_TIMEOUT_SECONDS = 2.0

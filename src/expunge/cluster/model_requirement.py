@@ -1,6 +1,6 @@
 """The model that a node needs to start.
 
-A node's configuration names the founding ensemble's model. A new cluster needs it. An existing one may have replaced
+A node's configuration names the default ensemble's model. A new cluster needs it. An existing one may have replaced
 that ensemble, which only its leader knows, so the node starts without the plug-in and then asks. A node that joins
 a running cluster asks first, because every purge waits for a store that has once started.
 """
@@ -11,7 +11,7 @@ import logging
 
 from msgspec.structs import replace
 
-from expunge.catalog import FOUNDING_ENSEMBLE_ID, create_built_in_specification
+from expunge.catalog import DEFAULT_ENSEMBLE_ID, create_built_in_specification
 from expunge.cluster.deployment import Deployment, check_stored_model_version, read_model_version, store_deployment
 from expunge.cluster.preparation import prepare_model
 from expunge.errors import ExpungeError, InvalidInputError
@@ -64,7 +64,7 @@ async def check_promoted_model(deployment: Deployment) -> bool:
             catalog = await LeaderClient(pool, settings).call(GetCatalog(), LEADER_TIMEOUT_SECONDS)
         except ExpungeError:
             return False
-    ensemble = catalog.find_ensemble(FOUNDING_ENSEMBLE_ID)
-    if catalog.promoted_id == FOUNDING_ENSEMBLE_ID or (ensemble and not ensemble.was_deleted):
+    ensemble = catalog.find_ensemble(DEFAULT_ENSEMBLE_ID)
+    if catalog.promoted_id == DEFAULT_ENSEMBLE_ID or (ensemble and not ensemble.was_deleted):
         raise InvalidInputError(deployment.missing_model_error)
     return True

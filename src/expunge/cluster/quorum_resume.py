@@ -4,8 +4,8 @@ from pathlib import Path
 
 from expunge.cluster.credentials import read_secrets
 from expunge.cluster.deployment import SECRETS_FILE_NAME, Deployment, read_stored_cluster
-from expunge.cluster.quorum_keeper import fetch_current_quorum
-from expunge.control.quorum import compute_majority_size
+from expunge.cluster.quorum_synchronizer import fetch_current_quorum
+from expunge.control.quorum.changes import compute_majority_size
 from expunge.errors import InvalidInputError, UnavailableError
 from expunge.storage.quorum_view import DeclareDiskCurrent, ExchangeQuorum
 from expunge.transport.rpc import RpcPool

@@ -16,13 +16,13 @@ from msgspec.structs import replace
 
 from expunge.client.description import DESCRIPTION_FILE_NAME, ClusterDescription, ProcessDescription
 from expunge.cluster.archive_location import check_archive_location, claim_lost_archive, inherit_id_rules
+from expunge.cluster.defaults import fetch_leader_identity, wait_for_cluster_identity
 from expunge.cluster.deployment import Deployment, read_model_version, read_stored_cluster
 from expunge.cluster.files import write_private_file
-from expunge.cluster.founding import fetch_leader_identity, wait_for_cluster_identity
 from expunge.cluster.model_requirement import check_promoted_model, prepare_deployment
 from expunge.cluster.process_group import ProcessGroup
 from expunge.cluster.processes import SupervisedProcess
-from expunge.cluster.quorum_keeper import QuorumKeeper
+from expunge.cluster.quorum_synchronizer import QuorumSynchronizer
 from expunge.cluster.sqlite_lock import watch_write_lock
 from expunge.cluster.supervisor_server import serve_supervisor_port
 from expunge.cluster.validation import check_machine
@@ -39,7 +39,7 @@ from expunge.services.peer_storage import (
 from expunge.services.trainer.heartbeats import MONITOR_INTERVAL_SECONDS, HeartbeatMonitor
 
 if TYPE_CHECKING:
-    from expunge.cluster.managed_etcd import ManagedEtcd
+    from expunge.cluster.etcd.member import ManagedEtcd
 
 logger = logging.getLogger(__name__)
 
@@ -59,7 +59,7 @@ class Supervisor:
         # Each process, with the task that restarts it.
         self._processes: dict[SupervisedProcess, asyncio.Task[None]] = {}
         self._etcd_members: dict[NodeConfig, ManagedEtcd] = {}
-        self._keeper = QuorumKeeper(deployment)
+        self._synchronizer = QuorumSynchronizer(deployment)
         self._pid_changed = asyncio.Event()
 
     @asynccontextmanager
@@ -67,15 +67,15 @@ class Supervisor:
         """Run the processes for the duration of the block, which starts when they are listening."""
         group, servers = ProcessGroup(), AsyncExitStack()
         try:
-            servers.push_async_callback(self._keeper.pool.close)
+            servers.push_async_callback(self._synchronizer.pool.close)
             self._heartbeats = HeartbeatMonitor(lambda pid: any(item.get_pid() == pid for item in self._processes))
             servers.callback(self._heartbeats.close)
             for node in self._list_served_nodes():
-                server = serve_supervisor_port(self._deployment, node, self._keeper, self._etcd_members.get)
+                server = serve_supervisor_port(self._deployment, node, self._synchronizer, self._etcd_members.get)
                 await servers.enter_async_context(server)
             jobs = [self._rotate_logs(), self._restart_blocked_trainers()]
             if self._deployment.node_name is not None:
-                jobs.append(self._keeper.follow_peers())
+                jobs.append(self._synchronizer.follow_peers())
             sqlite_path = self._deployment.get_sqlite_path()
             if sqlite_path and "controller" in self._deployment.roles:
                 jobs.append(self._kill_stuck_writers(sqlite_path))
@@ -148,7 +148,7 @@ class Supervisor:
 
     def _start_missing_processes(self, task_group: asyncio.TaskGroup, group: ProcessGroup) -> None:
         running_roles = {(process.settings.node, process.settings.role) for process in self._processes}
-        for settings in self._deployment.list_processes(self._keeper.quorum):
+        for settings in self._deployment.list_processes(self._synchronizer.quorum):
             if (settings.node, settings.role) not in running_roles:
                 process = self._create_process(settings, group)
                 self._processes[process] = task_group.create_task(process.run_with_restarts())
@@ -157,14 +157,15 @@ class Supervisor:
         """Start the quorum's processes on a node that joins it, and stop them on one that has left it."""
         abandoned_record_count = 0
         while True:
-            await self._keeper.has_changed.wait()
-            self._keeper.has_changed.clear()
+            await self._synchronizer.has_changed.wait()
+            self._synchronizer.has_changed.clear()
             roles = {
-                (settings.node, settings.role) for settings in self._deployment.list_processes(self._keeper.quorum)
+                (settings.node, settings.role)
+                for settings in self._deployment.list_processes(self._synchronizer.quorum)
             }
-            if abandoned_record_count != self._keeper.abandoned_record_count:
+            if abandoned_record_count != self._synchronizer.abandoned_record_count:
                 # Leases and ledger calls rely on a generation that only increases, so every process restarts.
-                abandoned_record_count, roles = self._keeper.abandoned_record_count, set()
+                abandoned_record_count, roles = self._synchronizer.abandoned_record_count, set()
             obsolete = [item for item in self._processes if (item.settings.node, item.settings.role) not in roles]
             for process in obsolete:
                 self._processes[process].cancel()
@@ -179,16 +180,16 @@ class Supervisor:
         if settings.role != "etcd":
             heartbeat_descriptor = self._heartbeats.write_descriptor if settings.role == "trainer" else None
             return SupervisedProcess(settings, group.id, self._pid_changed.set, heartbeat_descriptor)
-        from expunge.cluster.managed_etcd import ManagedEtcd  # gRPC takes about 0.3 s to import.
+        from expunge.cluster.etcd.member import ManagedEtcd  # gRPC takes about 0.3 s to import.
 
-        self._etcd_members[settings.node] = ManagedEtcd(settings, group.id, self._pid_changed.set, self._keeper)
+        self._etcd_members[settings.node] = ManagedEtcd(settings, group.id, self._pid_changed.set, self._synchronizer)
         return self._etcd_members[settings.node]
 
     async def _wait_until_listening(self) -> None:
         # One machine of several waits without a timeout for its peers, without which its etcd member cannot start.
         is_whole_cluster = self._deployment.node_name is None
         deadline = time.monotonic() + START_TIMEOUT_SECONDS + len(self._processes)
-        abandoned_record_count = self._keeper.abandoned_record_count
+        abandoned_record_count = self._synchronizer.abandoned_record_count
         for process in list(self._processes):
             while self._must_listen(process) and not await process.is_listening():
                 failed = [other for other in self._processes if other.failure_count >= MAX_START_FAILURES]
@@ -199,12 +200,12 @@ class Supervisor:
                         f"{failed_process.read_log_tail()}"
                     )
                 await asyncio.sleep(0.05)
-        if abandoned_record_count != self._keeper.abandoned_record_count:
+        if abandoned_record_count != self._synchronizer.abandoned_record_count:
             await self._wait_until_listening()
 
     def _must_listen(self, process: SupervisedProcess) -> bool:
         # The etcd member of a node that is joining or leaving may never start.
-        is_optional = process.settings.role == "etcd" and process.settings.node not in self._keeper.quorum.members
+        is_optional = process.settings.role == "etcd" and process.settings.node not in self._synchronizer.quorum.members
         return process in self._processes and not is_optional
 
     async def _stop_processes(self, processes: list[SupervisedProcess]) -> None:
@@ -228,7 +229,9 @@ class Supervisor:
             await asyncio.sleep(MONITOR_INTERVAL_SECONDS)
             if reports := self._heartbeats.read_heartbeats():
                 settings = next(process.settings for process in self._processes if process.get_pid() in reports)
-                await self._heartbeats.restart_blocked_trainers(LeaderClient(self._keeper.pool, settings), reports)
+                await self._heartbeats.restart_blocked_trainers(
+                    LeaderClient(self._synchronizer.pool, settings), reports
+                )
 
     async def _kill_stuck_writers(self, sqlite_path: Path) -> None:
         lease_seconds = self._deployment.config.serving.lease_seconds

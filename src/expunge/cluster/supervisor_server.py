@@ -5,8 +5,8 @@ from contextlib import asynccontextmanager
 from typing import TYPE_CHECKING
 
 from expunge.cluster.deployment import Deployment
-from expunge.cluster.quorum_keeper import QuorumKeeper
-from expunge.cluster.start_counters import ExchangeCounter, GetMemberState
+from expunge.cluster.etcd.start_counters import ExchangeCounter, GetMemberState
+from expunge.cluster.quorum_synchronizer import QuorumSynchronizer
 from expunge.config import NodeConfig
 from expunge.errors import UnavailableError
 from expunge.services.peer_storage import (
@@ -20,14 +20,14 @@ from expunge.storage.quorum_view import DeclareDiskCurrent, ExchangeQuorum, Join
 from expunge.transport.rpc import RpcServer
 
 if TYPE_CHECKING:
-    from expunge.cluster.managed_etcd import ManagedEtcd
+    from expunge.cluster.etcd.member import ManagedEtcd
 
 
 @asynccontextmanager
 async def serve_supervisor_port(
     deployment: Deployment,
     node: NodeConfig,
-    keeper: QuorumKeeper,
+    synchronizer: QuorumSynchronizer,
     find_etcd: Callable[[NodeConfig], "ManagedEtcd | None"],
 ) -> AsyncIterator[None]:
     def get_etcd() -> "ManagedEtcd":
@@ -36,24 +36,24 @@ async def serve_supervisor_port(
         return etcd
 
     async def exchange_quorum(request: ExchangeQuorum) -> SupervisorReport:
-        await keeper.receive_quorum(request.quorum)
+        await synchronizer.receive_quorum(request.quorum)
         etcd = find_etcd(node)
-        return SupervisorReport(node.name, keeper.quorum, etcd.wait_reason if etcd else None)
+        return SupervisorReport(node.name, synchronizer.quorum, etcd.wait_reason if etcd else None)
 
     async def get_storage_report(request: GetStorageReport) -> StorageReport:
         if deployment.node_name is None:
             raise UnavailableError("no other node can join a cluster of `expunge up`")
-        return create_storage_report(deployment.list_processes(keeper.quorum)[0])
+        return create_storage_report(deployment.list_processes(synchronizer.quorum)[0])
 
     server = RpcServer(
         deployment.secrets.list_accepted_values("internal_token"),
         deployment.config.cluster.tls,
         {
             ExchangeQuorum: exchange_quorum,
-            JoinRestoredCluster: keeper.join_restored_cluster,
+            JoinRestoredCluster: synchronizer.join_restored_cluster,
             GetStorageReport: get_storage_report,
             FindBucketProbe: lambda probe: find_bucket_probe(deployment.config.cluster, deployment.secrets, probe),
-            DeclareDiskCurrent: keeper.declare_disk_current,
+            DeclareDiskCurrent: synchronizer.declare_disk_current,
             ExchangeCounter: lambda request: get_etcd().counters.handle_exchange(request),
             GetMemberState: lambda _: get_etcd().read_member_state(),
         },

@@ -3,8 +3,8 @@
 import asyncio
 import logging
 
+from expunge.cluster.defaults import PROBE_TIMEOUT_SECONDS, load_initial_config
 from expunge.cluster.deployment import Deployment
-from expunge.cluster.founding import PROBE_TIMEOUT_SECONDS, load_founding_config
 from expunge.cluster.preparation import prepare_model
 from expunge.config import NodeConfig
 from expunge.errors import ExpungeError, InvalidInputError
@@ -17,8 +17,8 @@ PROTOCOL_REFUSAL_TEXT = "the protocol is not"
 
 
 def compile_deployment_kernels(deployment: Deployment) -> None:
-    """Fill the kernel cache for the founding ensemble, and for the default one, which may have been promoted since."""
-    for config in (deployment.config, load_founding_config(None)):
+    """Fill the kernel cache for the default ensemble, and for the default one, which may have been promoted since."""
+    for config in (deployment.config, load_initial_config(None)):
         try:
             prepare_model(config.get_specification())
         except InvalidInputError as error:

@@ -10,7 +10,7 @@ from collections.abc import Sequence
 from typing import get_args
 from urllib.parse import SplitResult, urlsplit
 
-from expunge.cluster.etcd_version import read_etcd_version
+from expunge.cluster.etcd.version import read_etcd_version
 from expunge.cluster.files import RELEASE_TIMEOUT_SECONDS
 from expunge.cluster.ports import find_bind_error, list_services
 from expunge.config import (

@@ -24,16 +24,16 @@ from expunge.catalog import (
     check_ensemble_name,
 )
 from expunge.config import Config
-from expunge.control.activation import PredictorRegistry
-from expunge.control.catalog_history import CatalogHistory
 from expunge.control.ingest import MAX_UNCOMPACTED_BATCHES, IngestTracker
 from expunge.control.loading import LoadedState
 from expunge.control.scheduler import compute_minimum_voter_counts
-from expunge.control.shard_table import CATALOG_KEY
 from expunge.control.shards import ShardTransitions
-from expunge.control.skipped_attempts import CLOCK_START_SECONDS
-from expunge.control.state import Shard
-from expunge.control.versions import VersionTracker
+from expunge.control.state.catalog_history import CatalogHistory
+from expunge.control.state.entities import Shard
+from expunge.control.state.shard_table import CATALOG_KEY
+from expunge.control.state.skipped_attempts import CLOCK_START_SECONDS
+from expunge.control.versions.activation import PredictorRegistry
+from expunge.control.versions.tracker import VersionTracker
 from expunge.errors import ConflictError, EnsembleBusyError, InvalidInputError, PromotionPendingError
 from expunge.formats import EPOCH_SHIFT
 from expunge.protocol import CreateEnsemble, DeleteEnsemble, PromoteEnsemble
@@ -159,7 +159,7 @@ class EnsembleManager:
         ensembles = tuple(item for item in catalog.ensembles if item.id != ensemble_id)
         self._change_catalog(replace(catalog, ensembles=ensembles))
 
-    def review_ensembles(self, unix_time: float) -> None:
+    def reconcile_ensembles(self, unix_time: float) -> None:
         """Finish the builds that are complete, and rebuild an ensemble that holds too many batches."""
         self._reviewed_at = unix_time
         self._end_pending_promotions(PENDING_PROMOTION_SECONDS)

@@ -9,7 +9,7 @@ from typing import Any, NamedTuple
 
 from msgspec import Struct
 
-from expunge.control.write_batch import Changes
+from expunge.control.state.write_batch import Changes
 from expunge.formats import ErasureDetails, LedgerEntry, LedgerHead, VersionHistory
 from expunge.protocol import Request
 

@@ -11,10 +11,10 @@ from collections.abc import Mapping
 from dataclasses import dataclass, field
 from itertools import islice
 
-from expunge.control.shard_table import ShardTable
-from expunge.control.state import BATCH_PREFIX, BatchRecord, Shard, UncompactedBatch, get_batch_key
-from expunge.control.write_batch import WriteBatch, load_values
-from expunge.data.sealing import RouteCipher
+from expunge.control.state.entities import BATCH_PREFIX, BatchRecord, Shard, UncompactedBatch, get_batch_key
+from expunge.control.state.shard_table import ShardTable
+from expunge.control.state.write_batch import WriteBatch, load_values
+from expunge.data.tombstones.sealing import RouteCipher
 from expunge.errors import AttemptClosedError, OverloadedError
 from expunge.formats import TOMBSTONE_BYTES, Batch, BatchObject, LedgerEntry
 from expunge.protocol import CommitBatch

@@ -9,13 +9,13 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 
 from expunge.config import Config
-from expunge.control.erasures import ErasureTracker
-from expunge.control.shard_table import ShardTable
+from expunge.control.erasure.stored_erasures import StoredErasures
+from expunge.control.erasure.tracker import ErasureTracker
 from expunge.control.shards import load_shards
-from expunge.control.state import ERASURE_PREFIX, HEADER_KEY, RESULT_PREFIX, HeaderRecord
-from expunge.control.stored_erasures import StoredErasures
-from expunge.control.write_batch import WriteBatch, load_values
-from expunge.data.sealing import RouteCipher
+from expunge.control.state.entities import ERASURE_PREFIX, HEADER_KEY, RESULT_PREFIX, HeaderRecord
+from expunge.control.state.shard_table import ShardTable
+from expunge.control.state.write_batch import WriteBatch, load_values
+from expunge.data.tombstones.sealing import RouteCipher
 from expunge.format_versions import CONTROL_STATE_FORMAT
 
 

@@ -17,27 +17,31 @@ import msgspec
 from expunge import protocol
 from expunge.catalog import Routes, get_ensemble_id
 from expunge.config import Config, Quorum
-from expunge.control.acknowledgment import GrantorTracker, Requirement
-from expunge.control.activation import PredictorRegistry, VersionActivator
-from expunge.control.adoption import JobAdopter
-from expunge.control.archive_progress import ArchiveProgress
-from expunge.control.dispatcher import Dispatcher
 from expunge.control.ensembles import EnsembleManager
+from expunge.control.erasure.archive_progress import ArchiveProgress
+from expunge.control.erasure.purge import PurgeTracker
 from expunge.control.ingest import IngestTracker, OpenIngestAttempt
 from expunge.control.loading import LoadedState, load_state
-from expunge.control.membership import Membership
-from expunge.control.publication import ModelPublisher
-from expunge.control.purge import PurgeTracker
-from expunge.control.recovery_report import RecoveryTracker
+from expunge.control.nodes.membership import Membership
+from expunge.control.nodes.trainers import TrainerPool
+from expunge.control.nodes.unread_disks import UnreadDiskTracker
 from expunge.control.retention import RetentionManager
 from expunge.control.scheduler import get_margin_seconds
+from expunge.control.scheduling.adoption import JobAdopter
+from expunge.control.scheduling.dispatcher import Dispatcher
+from expunge.control.scheduling.publication import ModelPublisher
 from expunge.control.shards import ShardTransitions, create_snapshot
-from expunge.control.skipped_attempts import MAX_SKIPPED_RANGE_COUNT, add_skipped_attempts, compute_clock_attempt_id
-from expunge.control.state import HEADER_KEY, OLD_REGISTRATION_PREFIX, UNREAD_DATA_KEY, Shard
-from expunge.control.trainers import TrainerPool
-from expunge.control.unread_disks import UnreadDiskTracker
-from expunge.control.versions import VersionTracker
-from expunge.control.write_batch import Changes, load_values
+from expunge.control.state.entities import HEADER_KEY, OLD_REGISTRATION_PREFIX, UNREAD_DATA_KEY, Shard
+from expunge.control.state.recovery_report import RecoveryTracker
+from expunge.control.state.skipped_attempts import (
+    MAX_SKIPPED_RANGE_COUNT,
+    add_skipped_attempts,
+    compute_clock_attempt_id,
+)
+from expunge.control.state.write_batch import Changes, load_values
+from expunge.control.versions.acknowledgment import GrantorTracker, Requirement
+from expunge.control.versions.activation import PredictorRegistry, VersionActivator
+from expunge.control.versions.tracker import VersionTracker
 from expunge.errors import ConflictError, EnsembleBusyError, InvariantError, NotFoundError
 from expunge.format_versions import CONTROL_STATE_FORMAT, FIRST_FORMAT_WITH_CURRENT_OBJECTS
 from expunge.formats import LedgerEntry, LedgerHead
@@ -149,7 +153,7 @@ class ControlMachine:
     ) -> None:
         """Queue the erasures of `entry`, which is already durable in the ledger as `head`.
 
-        `erasure_routes` maps the id of an erasure to its shards outside the founding ensemble.
+        `erasure_routes` maps the id of an erasure to its shards outside the default ensemble.
         """
         if entry.parent_head != self.header.ledger_head:
             raise InvariantError(f"the entry does not extend the ledger: {entry.sequence=}, {self.header.ledger_head=}")
@@ -195,7 +199,7 @@ class ControlMachine:
             case protocol.ReleasePredictor():
                 self.predictors.release_predictor(request.predictor_id)
             case protocol.ReportBlockedTrainer():
-                return self.dispatcher.review_blocked_trainer(request)
+                return self.dispatcher.reconcile_blocked_trainer(request)
             case protocol.AnnounceJobEnd():
                 self.trainers.release_slot_early(*self.trainers.get_attempt(request.attempt_id))
             case protocol.CommitCheckpoints():
@@ -411,13 +415,13 @@ class ControlMachine:
         self._timeout_check_time = self.now
         self.transitions.remove_timed_out_trainers(self.now)
         self.transitions.fail_hung_jobs(self.now)
-        self.trainers.review_trainers(self.now)
+        self.trainers.reconcile_trainers(self.now)
         self.adopter.end_expired_period(self.now)
         self.predictors.remove_timed_out_predictors(self.now)
         self._handle_unreadable_models()
         self.ingest.close_expired_attempts(self.now)
-        self.ensembles.review_ensembles(self.unix_time)
-        self.retention.review_retention(self.now, self.unix_time)
+        self.ensembles.reconcile_ensembles(self.unix_time)
+        self.retention.reconcile_retention(self.now, self.unix_time)
         self.membership.remove_timed_out_draining_stores(self.now)
         self.trainers.set_storage_nodes(self.membership.list_storage_nodes())
         self._drop_old_skipped_attempts()

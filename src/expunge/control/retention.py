@@ -16,12 +16,12 @@ from msgspec import Struct
 
 from expunge.api import RetentionStatus
 from expunge.config import Config
-from expunge.control.archive_progress import ArchiveProgress
+from expunge.control.erasure.archive_progress import ArchiveProgress
 from expunge.control.loading import LoadedState
+from expunge.control.nodes.trainers import TrainerPool
 from expunge.control.shards import ShardTransitions
-from expunge.control.state import HEADER_KEY, Shard
-from expunge.control.trainers import TrainerPool
-from expunge.control.write_batch import load_values
+from expunge.control.state.entities import HEADER_KEY, Shard
+from expunge.control.state.write_batch import load_values
 from expunge.errors import ConflictError, UnavailableError
 from expunge.formats import LedgerEntry
 
@@ -61,7 +61,7 @@ class RetentionManager:
         now: float,
     ) -> None:
         self._max_age_days = config.retention.max_age_days
-        self._founding_slice_days = config.ensemble.slice_days
+        self._initial_slice_days = config.ensemble.slice_days
         self._state = state
         self._header = state.header
         self._trainers = trainers
@@ -72,9 +72,9 @@ class RetentionManager:
             shard.record.index: 0 for shard in state.shards if shard.is_expiring or shard.record.has_unarchived_expiry
         }
         self._accepted = next(load_values(state.other_values, RETENTION_KEY, AcceptedRetention), None)
-        # The accepted Unix time at the monotonic time `_review_time`.
+        # The accepted Unix time at the monotonic time `_reconcile_time`.
         self._accepted_time = self._accepted.unix_time if self._accepted else None
-        self._review_time = now
+        self._reconcile_time = now
         # The cutoff and the catalog revision for which the next two were listed.
         self._listed_for = (0, 0)
         self._waiting_shards: deque[Shard] = deque()
@@ -121,10 +121,10 @@ class RetentionManager:
         self._accepted_time = unix_time
         self._save_acceptance(max_age_days, self._get_step_days(), unix_time)
 
-    def review_retention(self, now: float, unix_time: float) -> None:
+    def reconcile_retention(self, now: float, unix_time: float) -> None:
         if self._accepted_time is not None:
-            self._accepted_time += now - self._review_time
-        self._accepted_time, self._review_time = self._get_accepted_time(unix_time), now
+            self._accepted_time += now - self._reconcile_time
+        self._accepted_time, self._reconcile_time = self._get_accepted_time(unix_time), now
         self._update_acceptance(self._accepted_time)
         self._apply_archived_cutoff()
         if self._header.cutoff_day:
@@ -187,7 +187,7 @@ class RetentionManager:
         """Return the accepted step. A new or lower setting needs a confirmation, so it may take another."""
         promoted_days = self._state.shards.catalog.get_ensemble(None).specification.ensemble.slice_days
         if self._accepted is None or (self._max_age_days or 0) < self._accepted.max_age_days:
-            return min(self._founding_slice_days, promoted_days)
+            return min(self._initial_slice_days, promoted_days)
         return self._accepted.step_days or promoted_days
 
     def _is_limit_accepted(self) -> bool:

@@ -18,7 +18,7 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from expunge.config import Config
-from expunge.control.state import Attempt, Erasure, Shard
+from expunge.control.state.entities import Attempt, Erasure, Shard
 from expunge.formats import ErasureStatus
 
 MAX_DEADLINE_MARGIN_SECONDS = 60

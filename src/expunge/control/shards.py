@@ -18,8 +18,9 @@ from msgspec.structs import replace
 
 from expunge.catalog import Catalog, resolve_catalog
 from expunge.config import Config
-from expunge.control.erasures import ErasureTracker
+from expunge.control.erasure.tracker import ErasureTracker
 from expunge.control.ingest import IngestTracker
+from expunge.control.nodes.trainers import TRAINER_TIMEOUT_SECONDS, Trainer, TrainerPool
 from expunge.control.scheduler import (
     get_job_timeout_seconds,
     get_restart_delay_seconds,
@@ -28,11 +29,10 @@ from expunge.control.scheduler import (
     is_restart_allowed,
     is_shorter_than_dispatch,
 )
-from expunge.control.shard_table import CATALOG_KEY, ShardTable
-from expunge.control.state import SHARD_PREFIX, Attempt, HeaderRecord, Shard, ShardRecord, get_shard_key
-from expunge.control.trainers import TRAINER_TIMEOUT_SECONDS, Trainer, TrainerPool
-from expunge.control.versions import VersionTracker
-from expunge.control.write_batch import WriteBatch, load_values
+from expunge.control.state.entities import SHARD_PREFIX, Attempt, HeaderRecord, Shard, ShardRecord, get_shard_key
+from expunge.control.state.shard_table import CATALOG_KEY, ShardTable
+from expunge.control.state.write_batch import WriteBatch, load_values
+from expunge.control.versions.tracker import VersionTracker
 from expunge.errors import ConflictError
 from expunge.formats import ModelReference, ObjectReference
 from expunge.protocol import AuditOutcome, FinishShardJob, Job, JobKind, JobReport, ShardSnapshot

@@ -1,1 +1,1 @@
-"""Records, ids, placement, stored formats, file readers and synthetic data."""
+"""Records, tombstones and the formats of stored objects."""

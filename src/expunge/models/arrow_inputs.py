@@ -3,7 +3,7 @@
 import numpy as np
 import pyarrow as pa
 
-from expunge.data.columns import get_contiguous_array, get_packed_values
+from expunge.data.kernels.columns import get_contiguous_array, get_packed_values
 from expunge.models.base import Inputs, Texts
 
 

@@ -5,7 +5,7 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
-from expunge.catalog import FOUNDING_ENSEMBLE_NAME
+from expunge.catalog import DEFAULT_ENSEMBLE_NAME
 from expunge.formats import ErasureState
 
 # Version 2 has another page for an erasure that matched no record. Version 3 adds the ensemble of each shard.
@@ -189,7 +189,7 @@ class ShardAudit(Struct, frozen=True):
     index: int
     result: Literal["passed", "failed", "not_audited"]
     last_audit_at: datetime | None
-    ensemble: str = FOUNDING_ENSEMBLE_NAME
+    ensemble: str = DEFAULT_ENSEMBLE_NAME
 
 
 class ErasureReport(Struct, frozen=True):

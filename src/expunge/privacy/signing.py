@@ -10,7 +10,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey,
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat, load_pem_public_key
 
 from expunge.config import Secrets
-from expunge.data.json_strings import has_repeated_key
+from expunge.data.records.json_strings import has_repeated_key
 from expunge.errors import InvalidInputError
 from expunge.privacy.bodies import RECEIPT_FORMAT_VERSIONS, Receipt, ReceiptKey, SignedReceipt
 

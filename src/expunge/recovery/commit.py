@@ -8,13 +8,18 @@ from collections.abc import Mapping
 
 from msgspec.structs import replace
 
-from expunge.catalog import FOUNDING_ENSEMBLE_ID, Routes, get_ensemble_id
-from expunge.control.membership import Membership, save_restored_members, save_unknown_disks
-from expunge.control.recovery_report import RECOVERY_KEY
+from expunge.catalog import DEFAULT_ENSEMBLE_ID, Routes, get_ensemble_id
+from expunge.control.nodes.membership import Membership, save_restored_members, save_unknown_disks
+from expunge.control.nodes.unread_disks import (
+    FINDING_PREFIX,
+    UnreadDiskTracker,
+    load_findings,
+    may_hold_unread_data,
+    save_finding,
+)
 from expunge.control.retention import RETENTION_KEY
-from expunge.control.shard_table import CATALOG_KEY, ShardTable
 from expunge.control.shards import fence_stored_shard, load_shards
-from expunge.control.state import (
+from expunge.control.state.entities import (
     ERASURE_PREFIX,
     HEADER_KEY,
     RESULT_PREFIX,
@@ -29,15 +34,10 @@ from expunge.control.state import (
     get_result_key,
     get_shard_key,
 )
-from expunge.control.unread_disks import (
-    FINDING_PREFIX,
-    UnreadDiskTracker,
-    load_findings,
-    may_hold_unread_data,
-    save_finding,
-)
-from expunge.control.versions import VersionTracker
-from expunge.control.write_batch import Changes, WriteBatch
+from expunge.control.state.recovery_report import RECOVERY_KEY
+from expunge.control.state.shard_table import CATALOG_KEY, ShardTable
+from expunge.control.state.write_batch import Changes, WriteBatch
+from expunge.control.versions.tracker import VersionTracker
 from expunge.formats import ShardCopy
 from expunge.recovery.evidence import Evidence
 from expunge.recovery.plan import RecoveryPlan
@@ -106,7 +106,7 @@ def _add_archived_disks(evidence: Evidence) -> Mapping[str, bytes]:
 
 
 def _select_findings(evidence: Evidence, plan: RecoveryPlan) -> dict[str, bool]:
-    """Return the findings of `control/unread_disks.py` that hold after the recovery."""
+    """Return the findings of `control/nodes/unread_disks.py` that hold after the recovery."""
     old_state, inventory = evidence.metadata, evidence.inventory
     findings = load_findings(old_state.stored)
     if evidence.config.cluster.s3:
@@ -160,7 +160,7 @@ def _fence_old_shards(evidence: Evidence, plan: RecoveryPlan, records: list[Eras
     old_records = evidence.metadata.erasure_records
     enforced_ids = {key for key, record in old_records.items() if record.status.acknowledged_at is not None}
     # In descending order, each shard is fenced once. The routes of the lost entries are unknown, so the first erasure
-    # fences every shard outside the founding ensemble, and the others need not visit those again.
+    # fences every shard outside the default ensemble, and the others need not visit those again.
     routes: Routes = {}
     for record in reversed([record for record in records if record.status.id not in enforced_ids]):
         for shard in shards.select_shards(record.shard_indexes, routes, record.status.sequence):
@@ -192,7 +192,7 @@ def _create_shard_record(
 ) -> ShardRecord:
     """A copy without a model is fenced."""
     model = copy.model
-    if model and get_ensemble_id(copy.shard_index) != FOUNDING_ENSEMBLE_ID:
+    if model and get_ensemble_id(copy.shard_index) != DEFAULT_ENSEMBLE_ID:
         # The restored erasures have no routes, and so cover this shard. The copy has kept its model only because no
         # tombstone names one of its users, so the model already enforces all of them.
         model = replace(model, erasure_sequence=copy.ledger_head.sequence)

@@ -17,12 +17,12 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from expunge.control.state import create_erasure_record
+from expunge.control.state.entities import create_erasure_record
 from expunge.formats import EPOCH_SHIFT, ErasureDetails, ErasureStatus, LedgerEntry, ShardResult
 from expunge.recovery.evidence import Evidence, LedgerContents, OldState
 from expunge.recovery.history import History
 from expunge.recovery.shards import ShardPlan
-from expunge.storage.ledger import get_record_order
+from expunge.storage.ledger.client import get_record_order
 
 
 @dataclass(frozen=True)

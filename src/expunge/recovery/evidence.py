@@ -7,11 +7,9 @@ from typing import NamedTuple
 
 from expunge.catalog import Catalog, EnsembleDefinition
 from expunge.config import Config, NodeConfig
-from expunge.control.membership import MemberRecord
-from expunge.control.recovery_report import RECOVERY_KEY, RecoveryRecord
-from expunge.control.shard_table import ShardTable
+from expunge.control.nodes.membership import MemberRecord
 from expunge.control.shards import load_shards
-from expunge.control.state import (
+from expunge.control.state.entities import (
     BATCH_PREFIX,
     ERASURE_PREFIX,
     HEADER_KEY,
@@ -21,8 +19,10 @@ from expunge.control.state import (
     ErasureRecord,
     HeaderRecord,
 )
-from expunge.control.versions import VersionTracker
-from expunge.control.write_batch import WriteBatch, load_values
+from expunge.control.state.recovery_report import RECOVERY_KEY, RecoveryRecord
+from expunge.control.state.shard_table import ShardTable
+from expunge.control.state.write_batch import WriteBatch, load_values
+from expunge.control.versions.tracker import VersionTracker
 from expunge.formats import Batch, ErasureDetails, LedgerEntry, LedgerHead, ShardCopy, ShardResult, VersionHistory
 from expunge.protocol import UnreadData
 
@@ -57,7 +57,7 @@ class ArchiveContents:
     change_number: int | None
     # Above the sequence of `ledger.head` if the last entries of the archive are damaged.
     last_sequence: int = 0
-    # The disk list of `control/membership.py`. Empty for the archive of the cluster from which this one was copied.
+    # The disk list of `control/nodes/membership.py`. Empty for the archive of this cluster's parent.
     disks: Sequence[MemberRecord] = ()
 
 

@@ -7,15 +7,15 @@ from typing import Protocol
 from msgspec import msgpack
 from msgspec.structs import replace
 
-from expunge.control.recovery_report import RECOVERY_KEY
-from expunge.control.write_batch import Changes
-from expunge.data.object_kinds import ObjectKind, get_object_kind
+from expunge.control.state.recovery_report import RECOVERY_KEY
+from expunge.control.state.write_batch import Changes
+from expunge.data.objects.object_kinds import ObjectKind, get_object_kind
 from expunge.recovery.commit import create_recovery_commit
 from expunge.recovery.evidence import Evidence, Inventory, OldState
 from expunge.recovery.ledger_copies import LedgerCopies
 from expunge.recovery.plan import RecoveryPlan, plan_recovery
-from expunge.storage.commit_log import CommitLog
-from expunge.storage.ledger import Ledger
+from expunge.storage.ledger.client import Ledger
+from expunge.storage.metadata.commit_log import CommitLog
 
 
 class RestoreObjects(Protocol):

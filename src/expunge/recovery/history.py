@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 
-from expunge.control.skipped_attempts import is_skipped_by_recovery
+from expunge.control.state.skipped_attempts import is_skipped_by_recovery
 from expunge.errors import InvalidInputError
 from expunge.formats import EPOCH_SHIFT, LedgerEntry, LedgerHead, parse_object_key
 from expunge.recovery.evidence import Evidence, LedgerContents

@@ -9,7 +9,8 @@ from expunge.errors import InvalidInputError
 from expunge.formats import EPOCH_SHIFT, ErasureDetails, LedgerEntry, LedgerHead
 from expunge.recovery.evidence import ArchiveContents, Evidence, LedgerContents
 from expunge.recovery.plan import RecoveryPlan
-from expunge.storage.ledger import (
+from expunge.storage.archive.ledger_archive import ARCHIVE_KEY, ArchiveRecord, LedgerArchive
+from expunge.storage.ledger.client import (
     CHANGE_NUMBER_KEY,
     ENTRY_PREFIX,
     FINISHED_ERASURE_PREFIX,
@@ -21,9 +22,8 @@ from expunge.storage.ledger import (
     get_revocation_epoch,
     paginate_erasures,
 )
-from expunge.storage.ledger_archive import ARCHIVE_KEY, ArchiveRecord, LedgerArchive
-from expunge.storage.ledger_protocol import VERSION_PREFIX, LedgerItem, create_item, paginate_items
-from expunge.storage.objects import compute_digest
+from expunge.storage.ledger.protocol import VERSION_PREFIX, LedgerItem, create_item, paginate_items
+from expunge.storage.objects.interface import compute_digest
 
 _BACKUP_MARKER_PREFIX = "backup/"
 # Its rank and its value are `LedgerContents.restored_commit`.

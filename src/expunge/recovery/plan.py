@@ -11,8 +11,8 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from expunge.control.recovery_report import RecoveryRecord
-from expunge.control.skipped_attempts import add_skipped_attempts
+from expunge.control.state.recovery_report import RecoveryRecord
+from expunge.control.state.skipped_attempts import add_skipped_attempts
 from expunge.errors import ArchiveForkedError, LedgerRolledBackError, RolledBackError
 from expunge.formats import BATCH_GROUP, EPOCH_SHIFT, create_object_key, find_cutoff_day
 from expunge.protocol import UnreadData

@@ -5,8 +5,8 @@ from datetime import UTC, datetime
 from msgspec.structs import replace
 
 from expunge.api import RecoveryReport
-from expunge.control.recovery_report import RecoveryRecord, describe_findings
 from expunge.control.replicas import REPLICA_COUNT
+from expunge.control.state.recovery_report import RecoveryRecord, describe_findings
 from expunge.formats import EPOCH_SHIFT
 from expunge.recovery.erasures import ErasurePlan
 from expunge.recovery.evidence import Evidence

@@ -13,8 +13,8 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from expunge.catalog import FOUNDING_ENSEMBLE_ID, Catalog, EnsembleDefinition, get_ensemble_id, resolve_catalog
-from expunge.data.object_kinds import get_object_kind
+from expunge.catalog import DEFAULT_ENSEMBLE_ID, Catalog, EnsembleDefinition, get_ensemble_id, resolve_catalog
+from expunge.data.objects.object_kinds import get_object_kind
 from expunge.errors import InvalidInputError
 from expunge.formats import EPOCH_SHIFT, ShardCopy, parse_object_key, parse_shard_group
 from expunge.recovery.evidence import Evidence, Inventory
@@ -280,7 +280,7 @@ def _check_ensemble_ids(catalog: Catalog, catalogs: list[Catalog], evidence: Evi
     known += (item for item in evidence.inventory.deleted_ensembles if item.id in stored_ids)
     for ensemble in known:
         other = evidence.backup.catalog.find_ensemble(ensemble.id) if evidence.backup else None
-        is_restored = ensemble.id != FOUNDING_ENSEMBLE_ID and catalog.find_ensemble(ensemble.id)
+        is_restored = ensemble.id != DEFAULT_ENSEMBLE_ID and catalog.find_ensemble(ensemble.id)
         if is_restored and other and other.specification != ensemble.specification:
             raise InvalidInputError(
                 f"ensemble {other.name} of the backup and ensemble {ensemble.name} of the cluster have the same id and"

@@ -3,7 +3,7 @@
 A plug-in may be upgraded or uninstalled while its node runs, so each process compares the version that it imports.
 """
 
-from expunge.catalog import EnsembleDefinition, create_built_in_specification, create_founding_catalog
+from expunge.catalog import EnsembleDefinition, create_built_in_specification, create_default_catalog
 from expunge.config import TrainingSpecification
 from expunge.errors import InvalidInputError
 from expunge.formats import ClusterIdentity
@@ -19,9 +19,9 @@ def load_ensemble_model(ensemble: EnsembleDefinition, identity: ClusterIdentity)
 
 
 def check_model_version(ensemble: EnsembleDefinition, identity: ClusterIdentity, installed_version: str) -> None:
-    # A rebuilt founding ensemble has a new id, and still no `model_version`.
-    is_founding_model = ensemble.specification.model == identity.specification.model
-    expected_version = ensemble.model_version or (identity.model_version if is_founding_model else "")
+    # A rebuilt default ensemble has a new id, and still no `model_version`.
+    is_initial_model = ensemble.specification.model == identity.specification.model
+    expected_version = ensemble.model_version or (identity.model_version if is_initial_model else "")
     if expected_version not in ("", installed_version):
         raise InvalidInputError(
             f"ensemble {ensemble.name} has model version {expected_version!r}, and this build has"
@@ -29,16 +29,16 @@ def check_model_version(ensemble: EnsembleDefinition, identity: ClusterIdentity,
         )
 
 
-def find_founding_model(identity: ClusterIdentity) -> Model | None:
+def find_initial_model(identity: ClusterIdentity) -> Model | None:
     """Return None if this machine lacks it. Its ensemble may be deleted, so only a use of the model is an error."""
     try:
-        return load_ensemble_model(create_founding_catalog(identity.specification).get_ensemble(None), identity)
+        return load_ensemble_model(create_default_catalog(identity.specification).get_ensemble(None), identity)
     except Exception:  # A plug-in's import and constructor may raise anything.
         return None
 
 
 def select_preloaded_specification(identity: ClusterIdentity) -> TrainingSpecification:
     """Return the specification whose kernels a process loads at its start."""
-    if find_founding_model(identity) is None:
+    if find_initial_model(identity) is None:
         return create_built_in_specification(identity.specification)
     return identity.specification

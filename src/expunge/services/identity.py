@@ -3,7 +3,7 @@
 import msgspec
 
 from expunge.config import ProcessSettings
-from expunge.data.keys import compute_key_fingerprint
+from expunge.data.tombstones.keys import compute_key_fingerprint
 from expunge.errors import ForeignNodeError
 from expunge.formats import ClusterIdentity
 

@@ -11,8 +11,8 @@ import time
 from expunge.config import NodeConfig
 from expunge.errors import ExpungeError
 from expunge.formats import LedgerHead
-from expunge.storage.ledger import Ledger, get_entry_head, get_parent_head
-from expunge.storage.ledger_protocol import LedgerItem
+from expunge.storage.ledger.client import Ledger, get_entry_head, get_parent_head
+from expunge.storage.ledger.protocol import LedgerItem
 from expunge.storage.quorum_view import QuorumView
 from expunge.transport.rpc import BulkRequest, RpcPool
 

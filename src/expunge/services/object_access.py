@@ -11,11 +11,11 @@ from typing import Any, TypeVar, cast
 from expunge.errors import ExpungeError, OverloadedError
 from expunge.formats import ByteRange, ObjectReference
 from expunge.services.trainer.segment_patches import SegmentPatcher
-from expunge.storage.io_classes import IoClass
-from expunge.storage.local_objects import LocalObjects, SharedBuffer
-from expunge.storage.object_protocol import ObjectRange, get_whole_range
-from expunge.storage.objects import ObjectStore
-from expunge.storage.replicated import ReplicatedObjectStore
+from expunge.storage.objects.interface import ObjectStore
+from expunge.storage.objects.io_classes import IoClass
+from expunge.storage.objects.local_objects import LocalObjects, SharedBuffer
+from expunge.storage.objects.protocol import ObjectRange, get_whole_range
+from expunge.storage.objects.replicated import ReplicatedObjectStore
 from expunge.training.objects import Data, ObjectAccess, PackWriter, create_completed_future, split_write_stages
 
 Result = TypeVar("Result")

@@ -9,12 +9,12 @@ from pathlib import Path
 import msgspec
 
 from expunge.config import BucketPrefix, ClusterConfig, NodeConfig, ProcessSettings, Quorum, Secrets
-from expunge.control.quorum import compute_majority_size
+from expunge.control.quorum.changes import compute_majority_size
 from expunge.errors import InvalidInputError, UnavailableError
 from expunge.formats import Message
 from expunge.protocol import Request
 from expunge.services.identity import describe_object_store
-from expunge.storage.archive_search import NO_LOCATION, create_archive_record
+from expunge.storage.archive.search import NO_LOCATION, create_archive_record
 from expunge.storage.owner import read_cluster_location
 from expunge.storage.quorum_view import open_quorum_view
 from expunge.transport.rpc import RpcPool
@@ -76,7 +76,7 @@ async def fetch_storage_reports(
     """Return the reports of those `nodes` that answer and belong to a founded cluster."""
     async with RpcPool(secrets.internal_token, cluster.tls) as pool:
         reports = await pool.call_nodes(nodes, "supervisor", GetStorageReport(), PEER_TIMEOUT_SECONDS)
-    return [report for report in reports.values() if report.quorum.is_founded()]
+    return [report for report in reports.values() if report.quorum.is_bootstrapped()]
 
 
 async def _fetch_peer_reports(settings: ProcessSettings) -> list[StorageReport]:
@@ -99,7 +99,7 @@ async def check_peer_archive(settings: ProcessSettings) -> None:
 async def find_bucket_probe(cluster: ClusterConfig, secrets: Secrets, request: FindBucketProbe) -> bool:
     if cluster.s3 is None:
         raise UnavailableError("this node has no [cluster.s3]")
-    from expunge.storage.bucket_owners import BucketProbes  # Only clusters with a bucket import obstore.
+    from expunge.storage.bucket.owners import BucketProbes  # Only clusters with a bucket import obstore.
 
     return await BucketProbes(cluster.s3, secrets, request.timeout_seconds).has_probe(request.name)
 
@@ -112,7 +112,7 @@ async def check_peer_bucket(settings: ProcessSettings, timeout_seconds: float = 
     cluster = settings.config.cluster
     if cluster.s3 is None or settings.is_local_cluster or len(cluster.nodes) == 1:
         return True
-    from expunge.storage.bucket_owners import BucketProbes
+    from expunge.storage.bucket.owners import BucketProbes
 
     if not (reports := await _fetch_peer_reports(settings)):
         return False
@@ -191,7 +191,7 @@ async def wait_for_cluster_storage(settings: ProcessSettings) -> StorageReport:
         reports = await fetch_storage_reports(settings.config.cluster, settings.secrets, quorum.members)
         counts = Counter(report.object_store for report in reports)
         for report in reports:
-            if quorum.is_founded() and counts[report.object_store] >= compute_majority_size(len(quorum.members)):
+            if quorum.is_bootstrapped() and counts[report.object_store] >= compute_majority_size(len(quorum.members)):
                 return report
         with contextlib.suppress(UnavailableError):
             if settings.is_restoring and (survivor_report := await _find_survivor_report(settings, quorum)):
@@ -204,7 +204,7 @@ async def _find_survivor_report(settings: ProcessSettings, quorum: Quorum) -> St
     cluster, own_prefix = settings.config.cluster, settings.bucket_prefix
     if cluster.s3 is None or own_prefix is None:
         return None
-    from expunge.storage.bucket_owners import OwnerRecords
+    from expunge.storage.bucket.owners import OwnerRecords
 
     for report in await fetch_storage_reports(cluster, settings.secrets, cluster.nodes):
         prefix = report.bucket_prefix
@@ -223,7 +223,7 @@ async def check_common_prefix(settings: ProcessSettings, pool: RpcPool) -> None:
     cluster = settings.config.cluster
     if cluster.s3 is None:
         return
-    from expunge.storage.bucket_owners import OwnerRecords
+    from expunge.storage.bucket.owners import OwnerRecords
 
     reports = await pool.call_nodes(cluster.nodes, "supervisor", GetStorageReport(), PEER_TIMEOUT_SECONDS)
     prefixes = {"this command": settings.bucket_prefix} | {node.name: reports[node].bucket_prefix for node in reports}

@@ -21,15 +21,15 @@ import time
 from collections.abc import AsyncIterator, Sequence
 from typing import Protocol
 
-from expunge.data.tombstone_runs import TombstoneRun, create_run, group_runs_for_merging, merge_runs
-from expunge.data.tombstones import TombstoneIndex, check_entries
+from expunge.data.tombstones.index import TombstoneIndex, check_entries
+from expunge.data.tombstones.runs import TombstoneRun, create_run, group_runs_for_merging, merge_runs
 from expunge.errors import UnavailableError
 from expunge.formats import LedgerEntry, LedgerHead
 from expunge.protocol import GetLedgerHead
 from expunge.services.leader_client import LeaderCaller
-from expunge.storage.ledger import decode_ancestors
-from expunge.storage.ledger_protocol import LedgerItem
-from expunge.storage.tombstone_files import TombstoneDirectory, is_run_mapped
+from expunge.storage.ledger.client import decode_ancestors
+from expunge.storage.ledger.protocol import LedgerItem
+from expunge.storage.ledger.tombstone_files import TombstoneDirectory, is_run_mapped
 
 logger = logging.getLogger(__name__)
 

@@ -9,8 +9,12 @@ from msgspec.structs import replace
 
 from expunge.catalog import get_local_index
 from expunge.config import EnsembleConfig, TrainingSpecification
-from expunge.data.columns import get_contiguous_array
-from expunge.data.placement import (
+from expunge.data.kernels.columns import get_contiguous_array
+from expunge.data.objects.record_order import RecordKeys
+from expunge.data.objects.revisions import LOCAL_KEY, collect_markers, create_superseded_mask, remove_superseded_records
+from expunge.data.objects.segments import SegmentReader
+from expunge.data.objects.shard_manifest import ShardManifest
+from expunge.data.records.placement import (
     compute_record_hashes,
     compute_shard_indexes,
     compute_slice_indexes,
@@ -18,11 +22,7 @@ from expunge.data.placement import (
     group_rows,
     split_into_slices,
 )
-from expunge.data.record_order import RecordKeys
-from expunge.data.records import get_input_field, get_record_schema
-from expunge.data.revisions import LOCAL_KEY, collect_markers, create_superseded_mask, remove_superseded_records
-from expunge.data.segments import SegmentReader
-from expunge.data.shard_manifest import ShardManifest
+from expunge.data.records.schema import get_input_field, get_record_schema
 from expunge.formats import ModelReference
 from expunge.models.arrow_inputs import get_inputs
 from expunge.models.base import Weights

@@ -6,7 +6,7 @@ from typing import NamedTuple
 import numpy as np
 import pyarrow as pa
 
-from expunge.data.tombstones import compute_record_id_hashes, compute_user_hashes
+from expunge.data.tombstones.index import compute_record_id_hashes, compute_user_hashes
 from expunge.formats import LedgerEntry, LedgerHead
 
 _HASH_TYPE = np.dtype("S16")

@@ -10,16 +10,16 @@ import numpy as np
 import pyarrow as pa
 
 from expunge.config import EnsembleConfig
-from expunge.data.batches import (
+from expunge.data.objects.batches import (
     MARKER_RANGE_INDEX,
     decode_shard_range,
     find_shard_range,
     get_batch_schema,
     has_revision_format,
 )
-from expunge.data.records import add_revision_column, get_revisions
-from expunge.data.revisions import decode_markers
-from expunge.data.segments import get_segment_schema
+from expunge.data.objects.revisions import decode_markers
+from expunge.data.objects.segments import get_segment_schema
+from expunge.data.records.schema import add_revision_column, get_revisions
 from expunge.formats import Batch, ByteRange
 from expunge.training.objects import ObjectAccess, read_ranges
 

@@ -11,8 +11,15 @@ import numpy as np
 import pyarrow as pa
 
 from expunge.config import EnsembleConfig
-from expunge.data.placement import compute_slice_indexes
-from expunge.data.record_order import MAX_KEY, MIN_KEY, RecordKey, RecordKeys, append_slice_indexes, get_record_keys
+from expunge.data.objects.record_order import (
+    MAX_KEY,
+    MIN_KEY,
+    RecordKey,
+    RecordKeys,
+    append_slice_indexes,
+    get_record_keys,
+)
+from expunge.data.records.placement import compute_slice_indexes
 
 MAX_WINDOW_BYTES = 256 * 1024**2
 

@@ -15,8 +15,8 @@ from collections.abc import Iterator, Sequence
 from concurrent.futures import Future
 from typing import NamedTuple
 
-from expunge.data.checksums import compute_checksum
-from expunge.data.shard_manifest import CheckpointEntry, PackRange
+from expunge.data.objects.checksums import compute_checksum
+from expunge.data.objects.shard_manifest import CheckpointEntry, PackRange
 from expunge.errors import ExpungeError, OverloadedError, UnavailableError
 from expunge.formats import ByteRange, ObjectReference
 from expunge.models.weights import Buffer

@@ -9,7 +9,7 @@ import logging
 
 from blake3 import blake3
 
-from expunge.data.shard_manifest import CheckpointEntry, ShardManifest
+from expunge.data.objects.shard_manifest import CheckpointEntry, ShardManifest
 from expunge.models.base import Array, State
 from expunge.models.incremental import create_row_bitmap, is_incremental
 from expunge.models.registry import compute_specification_digest

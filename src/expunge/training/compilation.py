@@ -3,12 +3,12 @@
 import numpy as np
 import pyarrow as pa
 
-from expunge.catalog import FOUNDING_ENSEMBLE_ID
+from expunge.catalog import DEFAULT_ENSEMBLE_ID
 from expunge.config import TrainingSpecification
-from expunge.data.batches import encode_batch
-from expunge.data.json_limits import check_value_count
-from expunge.data.records import get_input_field, validate_records
-from expunge.data.tombstones import TombstoneIndex
+from expunge.data.objects.batches import encode_batch
+from expunge.data.records.json_limits import check_value_count
+from expunge.data.records.schema import get_input_field, validate_records
+from expunge.data.tombstones.index import TombstoneIndex
 from expunge.models.arrow_inputs import get_inputs
 from expunge.models.base import pack_texts
 from expunge.models.ensemble import create_ensemble
@@ -28,7 +28,7 @@ def compile_kernels(specification: TrainingSpecification) -> None:
     record = {"user_id": "0" * 32, get_input_field(ensemble): value, "label": 1}
     table = validate_records(pa.Table.from_pylist([record]), ensemble)
     key = bytes(32)
-    encode_batch(table, {FOUNDING_ENSEMBLE_ID: ensemble}, key, TombstoneIndex(key), 0)
+    encode_batch(table, {DEFAULT_ENSEMBLE_ID: ensemble}, key, TombstoneIndex(key), 0)
 
     (weights,) = train_records(table, specification).values()
     apply_delta(copy_state(weights), DeltaEncoder(weights).encode_delta(weights))

@@ -7,7 +7,7 @@ from concurrent.futures import CancelledError
 from dataclasses import dataclass, field
 
 from expunge.config import TrainingSpecification
-from expunge.data.tombstones import TombstoneIndex
+from expunge.data.tombstones.index import TombstoneIndex
 from expunge.formats import ObjectReference, create_object_key, get_shard_group
 from expunge.models.base import Model
 from expunge.protocol import Job

@@ -14,14 +14,14 @@ import pyarrow as pa
 
 from expunge.catalog import Catalog, get_layouts, get_local_index
 from expunge.config import EnsembleConfig
-from expunge.data.batches import verify_batch
-from expunge.data.columns import get_hashes
-from expunge.data.object_kinds import ObjectKind, get_object_kind
-from expunge.data.placement import compute_record_hashes, compute_shard_indexes
-from expunge.data.records import get_record_schema, select_record_columns
-from expunge.data.revisions import decode_unverified_markers
-from expunge.data.segments import decode_segment
-from expunge.data.shard_manifest import ShardManifest
+from expunge.data.kernels.columns import get_hashes
+from expunge.data.objects.batches import verify_batch
+from expunge.data.objects.object_kinds import ObjectKind, get_object_kind
+from expunge.data.objects.revisions import decode_unverified_markers
+from expunge.data.objects.segments import decode_segment
+from expunge.data.objects.shard_manifest import ShardManifest
+from expunge.data.records.placement import compute_record_hashes, compute_shard_indexes
+from expunge.data.records.schema import get_record_schema, select_record_columns
 from expunge.errors import InvariantError
 from expunge.formats import BatchObject, get_shard_group
 from expunge.training.manifests import decode_shard_manifest

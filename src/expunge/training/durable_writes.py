@@ -5,7 +5,7 @@ from concurrent.futures import Future
 
 from blake3 import blake3
 
-from expunge.data.shard_manifest import ShardManifest
+from expunge.data.objects.shard_manifest import ShardManifest
 from expunge.formats import ObjectReference
 from expunge.training.context import JobContext
 from expunge.training.manifests import encode_manifest

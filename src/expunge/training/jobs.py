@@ -6,7 +6,7 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
-from expunge.data.shard_manifest import CheckpointEntry, ShardManifest
+from expunge.data.objects.shard_manifest import CheckpointEntry, ShardManifest
 from expunge.errors import ExpungeError, InvalidInputError, InvariantError, ObjectUnavailableError
 from expunge.formats import ModelReference
 from expunge.models.base import State

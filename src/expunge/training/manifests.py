@@ -2,7 +2,7 @@
 
 import msgspec
 
-from expunge.data.shard_manifest import ShardManifest, is_dated_slice
+from expunge.data.objects.shard_manifest import ShardManifest, is_dated_slice
 from expunge.errors import ExpungeError, InvariantError
 from expunge.format_versions import MANIFEST_FORMAT
 from expunge.formats import Message

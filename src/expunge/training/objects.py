@@ -6,7 +6,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import Future
 from typing import Protocol, TypeAlias, TypeVar
 
-from expunge.data.object_kinds import ObjectKind, get_object_kind
+from expunge.data.objects.object_kinds import ObjectKind, get_object_kind
 from expunge.formats import ByteRange, ObjectReference
 
 Data: TypeAlias = bytes | memoryview

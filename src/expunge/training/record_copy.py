@@ -11,10 +11,10 @@ import pyarrow as pa
 from blake3 import blake3
 
 from expunge.catalog import get_layouts, get_local_index
-from expunge.data.batches import EncodedBatch, encode_batch, encode_marker_batch
-from expunge.data.object_kinds import COPIED_BATCH_PREFIX
-from expunge.data.records import concatenate_records
-from expunge.data.revisions import create_markers, find_highest_revisions, merge_markers
+from expunge.data.objects.batches import EncodedBatch, encode_batch, encode_marker_batch
+from expunge.data.objects.object_kinds import COPIED_BATCH_PREFIX
+from expunge.data.objects.revisions import create_markers, find_highest_revisions, merge_markers
+from expunge.data.records.schema import concatenate_records
 from expunge.formats import BATCH_GROUP, BatchObject, ObjectReference, create_object_key
 from expunge.protocol import CopiedBatch, FinishCopy
 from expunge.training.context import JobContext

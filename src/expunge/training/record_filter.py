@@ -7,8 +7,7 @@ voting model needs it. A shard without markers and without a new cutoff reads no
 import numpy as np
 import pyarrow as pa
 
-from expunge.data.placement import create_expired_mask
-from expunge.data.revisions import (
+from expunge.data.objects.revisions import (
     NO_MARKERS,
     create_superseded_mask,
     decode_markers,
@@ -16,7 +15,8 @@ from expunge.data.revisions import (
     find_highest_revisions,
     merge_markers,
 )
-from expunge.data.shard_manifest import ShardManifest
+from expunge.data.objects.shard_manifest import ShardManifest
+from expunge.data.records.placement import create_expired_mask
 from expunge.formats import ObjectReference
 from expunge.training.durable_writes import DurableWrites
 from expunge.training.objects import ObjectAccess, read_objects

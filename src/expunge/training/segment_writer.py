@@ -11,10 +11,10 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from expunge.data.checksums import compute_checksum
-from expunge.data.record_order import MIN_KEY, RecordKey, RecordKeys, get_record_keys
-from expunge.data.segments import encode_segment
-from expunge.data.shard_manifest import Partition, Segment
+from expunge.data.objects.checksums import compute_checksum
+from expunge.data.objects.record_order import MIN_KEY, RecordKey, RecordKeys, get_record_keys
+from expunge.data.objects.segments import encode_segment
+from expunge.data.objects.shard_manifest import Partition, Segment
 from expunge.training.durable_writes import DurableWrites
 
 # A purge rewrites a whole segment for one erased record, and every job has a fixed cost for each segment.

@@ -13,8 +13,8 @@ from typing import Protocol
 from msgspec.structs import replace
 
 from expunge.config import TrainingSpecification
-from expunge.data.shard_manifest import Segment, ShardManifest
-from expunge.data.tombstones import TombstoneIndex
+from expunge.data.objects.shard_manifest import Segment, ShardManifest
+from expunge.data.tombstones.index import TombstoneIndex
 from expunge.errors import ObjectUnavailableError
 from expunge.formats import ByteRange, ModelReference, ObjectReference, ShardCopy, parse_object_key
 from expunge.models.base import Model

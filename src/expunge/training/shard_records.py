@@ -13,15 +13,15 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from expunge.config import EnsembleConfig
-from expunge.data.columns import get_contiguous_array, get_hashes
-from expunge.data.placement import create_expired_mask
-from expunge.data.record_order import MAX_KEY, MIN_KEY, RecordKey, append_slice_indexes, get_record_keys
-from expunge.data.records import get_record_schema, select_record_columns
-from expunge.data.revisions import create_markers
-from expunge.data.row_removal import remove_rows
-from expunge.data.segments import SegmentReader, get_filter_keys, get_segment_schema, may_contain_users
-from expunge.data.shard_manifest import Partition, Segment, ShardManifest, is_dated_slice
-from expunge.data.tombstones import Matches, TombstoneIndex
+from expunge.data.kernels.columns import get_contiguous_array, get_hashes
+from expunge.data.kernels.row_removal import remove_rows
+from expunge.data.objects.record_order import MAX_KEY, MIN_KEY, RecordKey, append_slice_indexes, get_record_keys
+from expunge.data.objects.revisions import create_markers
+from expunge.data.objects.segments import SegmentReader, get_filter_keys, get_segment_schema, may_contain_users
+from expunge.data.objects.shard_manifest import Partition, Segment, ShardManifest, is_dated_slice
+from expunge.data.records.placement import create_expired_mask
+from expunge.data.records.schema import get_record_schema, select_record_columns
+from expunge.data.tombstones.index import Matches, TombstoneIndex
 from expunge.formats import ObjectReference
 from expunge.protocol import ShardSnapshot
 from expunge.training import batch_windows

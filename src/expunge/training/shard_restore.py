@@ -16,14 +16,14 @@ import pyarrow as pa
 from blake3 import blake3
 from msgspec.structs import replace
 
-from expunge.catalog import FOUNDING_ENSEMBLE_ID, EnsembleDefinition, get_ensemble_id
+from expunge.catalog import DEFAULT_ENSEMBLE_ID, EnsembleDefinition, get_ensemble_id
 from expunge.config import TrainingSpecification
-from expunge.data.batches import encode_batch, encode_marker_batch
-from expunge.data.object_kinds import ObjectKind, get_object_kind
-from expunge.data.records import concatenate_records, select_record_columns
-from expunge.data.revisions import merge_markers
-from expunge.data.shard_manifest import ShardManifest
-from expunge.data.tombstones import TombstoneIndex, compute_user_hashes
+from expunge.data.objects.batches import encode_batch, encode_marker_batch
+from expunge.data.objects.object_kinds import ObjectKind, get_object_kind
+from expunge.data.objects.revisions import merge_markers
+from expunge.data.objects.shard_manifest import ShardManifest
+from expunge.data.records.schema import concatenate_records, select_record_columns
+from expunge.data.tombstones.index import TombstoneIndex, compute_user_hashes
 from expunge.formats import Batch, BatchObject, ByteRange, LedgerHead, ObjectReference, ShardCopy, get_shard_group
 from expunge.models.base import Model
 from expunge.protocol import Job, ShardSnapshot
@@ -201,7 +201,7 @@ class ShardRestorer:
         """Read the disks' segments `keys`, which the backup also holds, if an erasure since then may match them."""
         index, ensemble = copy.shard_index, self.specification.ensemble
         is_named = self.tombstones.is_shard_named(index, copy.trained_sequence, self.ledger_head.sequence)
-        if not is_named and get_ensemble_id(index) == FOUNDING_ENSEMBLE_ID:
+        if not is_named and get_ensemble_id(index) == DEFAULT_ENSEMBLE_ID:
             return []
         tables = (read_stored_segment(disks.objects, key, index, ensemble) for key in keys)
         return [table for table in tables if table is not None]

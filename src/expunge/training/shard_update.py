@@ -6,12 +6,12 @@ from typing import NamedTuple
 from blake3 import blake3
 from msgspec.structs import replace
 
-from expunge.data.record_order import RecordKey, get_record_keys
-from expunge.data.records import get_input_field
-from expunge.data.row_removal import remove_hash_rows
-from expunge.data.segments import get_segment_schema
-from expunge.data.shard_manifest import ShardManifest, SliceEntry
-from expunge.data.tombstones import Matches
+from expunge.data.kernels.row_removal import remove_hash_rows
+from expunge.data.objects.record_order import RecordKey, get_record_keys
+from expunge.data.objects.segments import get_segment_schema
+from expunge.data.objects.shard_manifest import ShardManifest, SliceEntry
+from expunge.data.records.schema import get_input_field
+from expunge.data.tombstones.index import Matches
 from expunge.errors import InvariantError
 from expunge.models.arrow_inputs import get_inputs
 from expunge.models.base import Array, Inputs, Texts

@@ -7,8 +7,8 @@ from typing import NamedTuple
 import numpy as np
 import pyarrow as pa
 
-from expunge.data.columns import get_contiguous_array
-from expunge.data.row_removal import list_remaining_ranges
+from expunge.data.kernels.columns import get_contiguous_array
+from expunge.data.kernels.row_removal import list_remaining_ranges
 from expunge.models.arrow_inputs import get_inputs
 from expunge.models.base import Inputs, Model, State, Texts, select_inputs
 from expunge.models.incremental import create_row_bitmap, is_incremental

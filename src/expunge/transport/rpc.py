@@ -336,10 +336,10 @@ class _ClientConnection(FrameProtocol):
                     self.send_frame(call_id, label, body)
                 result = await self._replies[call_id]
         except TimeoutError:
-            self.retire_if_silent()
+            self.retire_if_unresponsive()
             raise UnavailableError(f"{self._address} did not answer {label}: {timeout_seconds=:.3g}") from None
         except asyncio.CancelledError:
-            self.retire_if_silent()  # A hedged call is cancelled long before its timeout.
+            self.retire_if_unresponsive()  # A hedged call is cancelled long before its timeout.
             raise
         finally:
             # Only a call that has been sent awaits its reply, which a timeout then cancels too.
@@ -354,10 +354,10 @@ class _ClientConnection(FrameProtocol):
             raise create_error(error_code, str(reply_body, "utf-8", "replace"))
         return reply_body
 
-    def retire_if_silent(self) -> None:
+    def retire_if_unresponsive(self) -> None:
         """After a partition or a power loss, TCP can take minutes to recover or fail. Later calls then reconnect."""
-        is_silent = self._call_read_count == self.read_count
-        if is_silent and time.monotonic() >= self._silence_start_time + _MAX_SILENCE_SECONDS:
+        is_unresponsive = self._call_read_count == self.read_count
+        if is_unresponsive and time.monotonic() >= self._silence_start_time + _MAX_SILENCE_SECONDS:
             self.retire()
 
     def retire(self) -> None:
@@ -395,7 +395,7 @@ class RpcPool:
         self._open_connections: list[_ClientConnection] = []
         self._watches: dict[Address, asyncio.Task[None]] = {}
         # A BulkRead from one of these fails at once. A read of a lost object would otherwise wait for each in turn.
-        self._silent_addresses: set[Address] = set()
+        self._unresponsive_addresses: set[Address] = set()
         # Why each peer refused the handshake of its last call.
         self._refusals: dict[Address, str] = {}
 
@@ -436,13 +436,13 @@ class RpcPool:
             self.peers.report_state(address, PeerState.FAILED)
             # Its calls may all be abandoned before their timeout.
             if connection := self._connections.get((*address, True)):
-                connection.retire_if_silent()
+                connection.retire_if_unresponsive()
             return False
         return True
 
     async def _send_request(self, host: str, port: int, request: Request[Reply], timeout_seconds: float) -> Reply:
         address, is_read = (host, port), isinstance(request, BulkRead)
-        if is_read and address in self._silent_addresses:
+        if is_read and address in self._unresponsive_addresses:
             raise UnavailableError(f"{host}:{port} answers no ping")
         route = (host, port, isinstance(request, BulkRequest))
         connection = self._connections.get(route)
@@ -482,11 +482,11 @@ class RpcPool:
             if has_answered or connection.read_count != read_count:
                 break
             if ping_count == _SILENT_PING_COUNT:
-                self._silent_addresses.add(address)
+                self._unresponsive_addresses.add(address)
                 for other in self._open_connections:
                     if other.route == (*address, True):
                         other.close()
-        self._silent_addresses.discard(address)
+        self._unresponsive_addresses.discard(address)
         del self._watches[address]
 
     async def close(self) -> None:

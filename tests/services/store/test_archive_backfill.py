@@ -16,11 +16,11 @@ from expunge.recovery.plan import plan_recovery
 from expunge.services.controller import archive_monitor
 from expunge.services.controller.archive_client import backfill_archive, is_archive_on_chain
 from expunge.services.controller.archive_monitor import ArchiveMonitor, scrub_block
-from expunge.storage.archive_files import open_archive_files
-from expunge.storage.ledger import get_entry_head
-from expunge.storage.ledger_archive import SEQUENCES_PER_BLOCK
-from expunge.storage.ledger_check import find_missing_entry
-from tests.storage.test_ledger_archive import create_chain, read_chain, reopen_archive, write_archive
+from expunge.storage.archive.backends import open_archive_files
+from expunge.storage.archive.ledger_archive import SEQUENCES_PER_BLOCK
+from expunge.storage.ledger.check import find_missing_entry
+from expunge.storage.ledger.client import get_entry_head
+from tests.storage.archive.test_ledger_archive import create_chain, read_chain, reopen_archive, write_archive
 from tests.support.recovery import create_evidence
 from tests.support.store_cluster import read_entries, run_store_cluster
 

@@ -8,8 +8,8 @@ from msgspec.structs import replace
 from expunge.errors import ArchiveForkedError
 from expunge.services.controller.archive_client import ArchiveClient
 from expunge.services.controller.archive_monitor import ArchiveAccess, ArchiveVerifier, VerifyArchiveAccess
-from expunge.storage.archive_search import find_archives, get_id_rules
-from tests.storage.test_ledger_archive import create_chain
+from expunge.storage.archive.search import find_archives, get_id_rules
+from tests.storage.archive.test_ledger_archive import create_chain
 from tests.support.mock_s3 import run_mock_s3
 
 

@@ -12,11 +12,11 @@ from expunge.formats import LedgerHead
 from expunge.recovery.evidence import OldState
 from expunge.services.controller.archive_hosts import record_archive_host
 from expunge.services.controller.unnamed_archives import check_replacements, check_unnamed_archives
-from expunge.storage.archive_search import find_archives, open_fork_index
+from expunge.storage.archive.search import find_archives, open_fork_index
 from expunge.storage.quorum_view import QUORUM_FILE_NAME
 from tests.services.store.test_archive_moves import adopt_archive, create_client
 from tests.services.store.test_archive_ownership import RESTORED_VERSION
-from tests.storage.test_ledger_archive import create_chain
+from tests.storage.archive.test_ledger_archive import create_chain
 
 
 @pytest.fixture

@@ -13,12 +13,12 @@ from expunge.config import NodeConfig, Quorum
 from expunge.errors import InvalidInputError
 from expunge.formats import EPOCH_SHIFT
 from expunge.recovery.history import SKIPPED_EPOCH_COUNT
-from expunge.storage.archive_search import find_archives, get_id_rules, open_location
-from expunge.storage.ledger_archive import ArchiveRecord
+from expunge.storage.archive.ledger_archive import ArchiveRecord
+from expunge.storage.archive.search import find_archives, get_id_rules, open_location
 from expunge.storage.owner import Owner
 from expunge.storage.quorum_view import QUORUM_FILE_NAME
 from tests.services.store.test_archive_moves import adopt_archive, create_client
-from tests.storage.test_ledger_archive import create_chain
+from tests.storage.archive.test_ledger_archive import create_chain
 
 RESTORED_VERSION = (SKIPPED_EPOCH_COUNT + 1) << EPOCH_SHIFT
 

@@ -2,11 +2,11 @@
 
 from expunge.cluster.backup.archive_selection import RestoreSource, select_archives
 from expunge.errors import InvalidInputError
-from expunge.storage.archive_search import find_archives
+from expunge.storage.archive.search import find_archives
 from tests.services.store.test_archive_moves import adopt_archive, create_client
 from tests.services.store.test_archive_of_copies import archive_erasure
 from tests.services.store.test_archive_ownership import RESTORED_VERSION
-from tests.storage.test_ledger_archive import create_chain
+from tests.storage.archive.test_ledger_archive import create_chain
 from tests.support.mock_s3 import run_mock_s3
 
 

@@ -4,25 +4,25 @@ import pyarrow as pa
 import pytest
 from msgspec.structs import replace
 
-from expunge.catalog import create_founding_catalog, get_layouts
+from expunge.catalog import create_default_catalog, get_layouts
 from expunge.config import EnsembleConfig, TrainingSpecification
-from expunge.control.state import decode_shard_indexes
-from expunge.data.batches import decode_shard_range, encode_batch, list_ranges
-from expunge.data.sealing import RouteCipher
-from expunge.data.tombstones import TombstoneIndex
+from expunge.control.state.entities import decode_shard_indexes
+from expunge.data.objects.batches import decode_shard_range, encode_batch, list_ranges
+from expunge.data.tombstones.index import TombstoneIndex
+from expunge.data.tombstones.sealing import RouteCipher
 from expunge.formats import ByteRange
-from expunge.storage.object_inventory import RecoverBatches
-from expunge.storage.partial_copies import encode_partial_copy
+from expunge.storage.objects.inventory import RecoverBatches
+from expunge.storage.objects.partial_copies import encode_partial_copy
 from tests.support.in_memory_shard import create_record, create_table
 from tests.support.store_cluster import run_store_cluster
 from tests.support.system import SPECIFICATION
 from tests.support.waiting import wait_until_async
 
-FOUNDING_CATALOG = create_founding_catalog(SPECIFICATION)
+DEFAULT_CATALOG = create_default_catalog(SPECIFICATION)
 SECOND_ENSEMBLE = replace(
-    FOUNDING_CATALOG.ensembles[0], id=1, name="b", specification=TrainingSpecification(EnsembleConfig(shard_count=2))
+    DEFAULT_CATALOG.ensembles[0], id=1, name="b", specification=TrainingSpecification(EnsembleConfig(shard_count=2))
 )
-CATALOG = replace(FOUNDING_CATALOG, last_id=1, ensembles=(*FOUNDING_CATALOG.ensembles, SECOND_ENSEMBLE))
+CATALOG = replace(DEFAULT_CATALOG, last_id=1, ensembles=(*DEFAULT_CATALOG.ensembles, SECOND_ENSEMBLE))
 
 
 def get_key(cluster):

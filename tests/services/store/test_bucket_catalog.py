@@ -9,8 +9,8 @@ from expunge.config import BucketPrefix, Config
 from expunge.formats import ClusterIdentity
 from expunge.services.store.catalog_copy import CatalogWriter
 from expunge.services.store.identity_copy import read_bucket_identity, write_bucket_identity
-from expunge.storage.bucket import Bucket
-from expunge.storage.bucket_owners import OwnerRecords
+from expunge.storage.bucket.objects import Bucket
+from expunge.storage.bucket.owners import OwnerRecords
 
 
 async def test_late_put_of_an_earlier_catalog_does_not_hide_the_latest_from_a_restore(mock_s3, tmp_path):

@@ -27,11 +27,11 @@ from expunge.services.store import directory, write_behind
 from expunge.services.store.buffer_pool import BLOCK_BYTES, BufferPool
 from expunge.services.store.options import StoreOptions
 from expunge.services.store.repairer import Repairer
-from expunge.storage import durability
-from expunge.storage.io_classes import IoClass
-from expunge.storage.local_objects import LocalObjects, SharedBuffer
-from expunge.storage.object_protocol import CopySharedBuffer
-from expunge.storage.objects import compute_digest
+from expunge.storage.disk import durability
+from expunge.storage.objects.interface import compute_digest
+from expunge.storage.objects.io_classes import IoClass
+from expunge.storage.objects.local_objects import LocalObjects, SharedBuffer
+from expunge.storage.objects.protocol import CopySharedBuffer
 from expunge.training.checkpoint_packs import CheckpointWriter
 from faults.memory_search import read_shared_buffers
 from tests.support.store_cluster import FAST_OPTIONS, StoreCluster, put_shard, run_store_cluster

@@ -10,10 +10,10 @@ import pytest
 from expunge.errors import AttemptClosedError, UnavailableError
 from expunge.formats import ObjectReference
 from expunge.services.trainer.segment_patches import SegmentPatcher
-from expunge.storage import file_groups
-from expunge.storage.io_classes import IoClass
-from expunge.storage.object_protocol import ObjectGroup
-from expunge.storage.objects import compute_digest
+from expunge.storage.disk import file_groups
+from expunge.storage.objects.interface import compute_digest
+from expunge.storage.objects.io_classes import IoClass
+from expunge.storage.objects.protocol import ObjectGroup
 from tests.support.in_memory_shard import InMemoryShard, create_record
 from tests.support.store_cluster import FAST_OPTIONS, StoreCluster, run_store_cluster
 from tests.support.waiting import wait_until_async

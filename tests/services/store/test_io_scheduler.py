@@ -8,7 +8,7 @@ import pytest
 
 from expunge.services.store import io_scheduler
 from expunge.services.store.io_scheduler import CLASS_WEIGHTS, IoScheduler, RateController
-from expunge.storage.io_classes import IoClass
+from expunge.storage.objects.io_classes import IoClass
 from tests.support.waiting import wait_until_async
 
 WINDOW_SECONDS = 0.5

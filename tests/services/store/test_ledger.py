@@ -22,8 +22,8 @@ from expunge.formats import (
 from expunge.services.gateway.backups import LAST_BACKUP_KEY, read_backup_time, write_backup_time
 from expunge.services.ledger import node
 from expunge.services.ledger.database import LedgerDatabase
-from expunge.storage.ledger import Ledger
-from expunge.storage.ledger_protocol import MAX_PAGE_ITEMS, create_item
+from expunge.storage.ledger.client import Ledger
+from expunge.storage.ledger.protocol import MAX_PAGE_ITEMS, create_item
 from tests.support.store_cluster import StoreCluster, read_entries, run_store_cluster
 
 EMPTY_HEAD = LedgerHead()

@@ -6,8 +6,8 @@ import msgspec
 
 from expunge.config import Quorum
 from expunge.errors import UnavailableError
-from expunge.storage.ledger import MIN_RECOVERY_SECONDS, Ledger
-from expunge.storage.ledger_protocol import GetQuorum, create_item
+from expunge.storage.ledger.client import MIN_RECOVERY_SECONDS, Ledger
+from expunge.storage.ledger.protocol import GetQuorum, create_item
 from expunge.storage.quorum_view import QUORUM_FILE_NAME, QuorumFile, QuorumView
 from tests.support.store_cluster import StoreCluster
 

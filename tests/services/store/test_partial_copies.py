@@ -6,16 +6,16 @@ from types import SimpleNamespace
 import pytest
 
 from expunge.config import EnsembleConfig
-from expunge.data.batches import encode_batch
-from expunge.data.json_records import decode_json_records
-from expunge.data.tombstones import TombstoneIndex
+from expunge.data.objects.batches import encode_batch
+from expunge.data.records.json_records import decode_json_records
+from expunge.data.tombstones.index import TombstoneIndex
 from expunge.errors import AttemptClosedError
 from expunge.formats import ByteRange, LedgerHead, get_shard_group
 from expunge.protocol import IngestAttempt
 from expunge.services.gateway import batch_placement
-from expunge.storage.local_objects import LocalObjects
-from expunge.storage.object_protocol import ObjectRange
-from expunge.storage.partial_copies import get_partial_copy_key
+from expunge.storage.objects.local_objects import LocalObjects
+from expunge.storage.objects.partial_copies import get_partial_copy_key
+from expunge.storage.objects.protocol import ObjectRange
 from tests.support.store_cluster import run_store_cluster
 from tests.support.waiting import WAIT_SECONDS, wait_until_async
 

@@ -6,7 +6,7 @@ import pytest
 
 from expunge.errors import ObjectUnavailableError, UnavailableError
 from expunge.formats import ObjectReference
-from expunge.storage.object_protocol import ConfirmCopies
+from expunge.storage.objects.protocol import ConfirmCopies
 from tests.support.store_cluster import FAST_OPTIONS, StoreCluster, put_shard, run_store_cluster
 from tests.support.waiting import WAIT_SECONDS, wait_until_async
 

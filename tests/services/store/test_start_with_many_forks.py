@@ -2,7 +2,7 @@
 
 from expunge.recovery.evidence import OldState
 from expunge.services.controller.unnamed_archives import check_replacements
-from expunge.storage.archive_search import open_fork_index, open_location
+from expunge.storage.archive.search import open_fork_index, open_location
 from expunge.storage.owner import Owner
 from tests.services.store.test_archive_moves import adopt_archive, create_client
 

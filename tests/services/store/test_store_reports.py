@@ -7,8 +7,8 @@ from msgspec.structs import replace
 
 from expunge.errors import UnavailableError
 from expunge.services.store import bucket_directory, bucket_verifier
-from expunge.storage import s3_client
-from expunge.storage.object_client import ObjectLostError
+from expunge.storage.bucket import s3_client
+from expunge.storage.objects.client import ObjectLostError
 from tests.support.store_cluster import FAST_OPTIONS, put_shard, run_store_cluster
 from tests.support.waiting import wait_until_async
 

@@ -4,9 +4,9 @@ import itertools
 
 from expunge.formats import ObjectReference
 from expunge.protocol import ShardReferences, SkippedAttempts, UnreadData
-from expunge.storage.io_classes import IoClass
-from expunge.storage.object_protocol import create_write_request
-from expunge.storage.objects import compute_digest
+from expunge.storage.objects.interface import compute_digest
+from expunge.storage.objects.io_classes import IoClass
+from expunge.storage.objects.protocol import create_write_request
 from tests.support.waiting import wait_until_async
 
 ALL_NODES = {0, 1, 2}

@@ -9,8 +9,8 @@ from expunge.errors import AttemptClosedError, DiskFullError, ForbiddenError, In
 from expunge.formats import LedgerHead, ObjectReference
 from expunge.protocol import ShardReferences, UnreadData
 from expunge.services.store.options import StoreOptions
-from expunge.storage import file_groups
-from expunge.storage.object_protocol import get_whole_range
+from expunge.storage.disk import file_groups
+from expunge.storage.objects.protocol import get_whole_range
 from tests.support.store_cluster import StoreCluster, put_shard, run_store_cluster
 from tests.support.waiting import wait_until_async
 

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from expunge import formats
 from expunge.services.tombstone_follower import TombstoneFollower
-from expunge.storage import ledger
+from expunge.storage.ledger import client as ledger
 from tests.simulation.archive import ArchiveServer
 from tests.simulation.checker import Checker, Enforcement, ViolationError
 from tests.simulation.cluster import Cluster

@@ -2,7 +2,7 @@
 
 import math
 
-from expunge.control.recovery_report import describe_findings
+from expunge.control.state.recovery_report import describe_findings
 from expunge.recovery.evidence import Consent
 from tests.simulation.checker import ViolationError
 from tests.simulation.recovery.execution import (

@@ -8,8 +8,8 @@ from types import SimpleNamespace
 from msgspec.structs import replace
 
 from expunge.catalog import get_ensemble_id
-from expunge.control.state import BatchRecord
-from expunge.data.sealing import RouteCipher
+from expunge.control.state.entities import BatchRecord
+from expunge.data.tombstones.sealing import RouteCipher
 from expunge.formats import (
     BATCH_GROUP,
     Batch,
@@ -24,8 +24,8 @@ from expunge.recovery.execution import PlanExecutor
 from expunge.recovery.history import get_attempt_id
 from expunge.recovery.ledger_copies import LedgerCopies
 from expunge.recovery.plan import plan_recovery
-from expunge.storage.commit_log import CommitLog, read_position
-from expunge.storage.ledger import Ledger, create_entry_item
+from expunge.storage.ledger.client import Ledger, create_entry_item
+from expunge.storage.metadata.commit_log import CommitLog, read_position
 from tests.simulation.ensembles import create_routes, get_shard_index
 from tests.simulation.recovery.survivors import get_key_shard_index, is_named, list_erased_users, list_expired_users
 from tests.simulation.storage import decode_tombstones

@@ -14,7 +14,7 @@ from expunge.errors import ExpungeError, UnavailableError
 from expunge.formats import LedgerHead
 from expunge.recovery.evidence import ArchiveContents, LedgerContents
 from expunge.services import tombstone_follower
-from expunge.storage.ledger_protocol import create_item
+from expunge.storage.ledger.protocol import create_item
 from tests.simulation.checker import ViolationError
 from tests.simulation.cluster import Cluster
 from tests.simulation.faults import FaultInjector

@@ -3,7 +3,7 @@
 from expunge.api import RecoveryAcceptance
 from expunge.cli.connection import DEFAULT_CONNECTION, ConnectionOptions, open_client
 from expunge.cli.output import print_result
-from expunge.control.recovery_report import describe_findings
+from expunge.control.state.recovery_report import describe_findings
 
 
 def run_accept_recovery(*, connection: ConnectionOptions = DEFAULT_CONNECTION, json: bool = False) -> None:

@@ -16,7 +16,7 @@ from expunge.cluster.deployment import (
 )
 from expunge.config import ProcessSettings
 from expunge.errors import InvalidInputError, UnavailableError
-from expunge.storage.archive_search import NO_LOCATION, create_archive_record
+from expunge.storage.archive.search import NO_LOCATION, create_archive_record
 from expunge.storage.owner import Owner
 
 

@@ -24,7 +24,7 @@ def audit_file(
     file_options: FileOptions | None,
     settle_timeout_seconds: float,
 ) -> list[AuditResult]:
-    from expunge.data.readers import read_records
+    from expunge.files.readers import read_records
 
     with create_progress() as progress:
         # An export holds the ids as they are stored, and the comparison of weights shows any other spelling.

@@ -11,9 +11,9 @@ from expunge.cli.connection import DEFAULT_CONNECTION, ConnectionOptions, open_e
 from expunge.cli.output import create_progress, format_table, print_result
 from expunge.cli.user_results import MAX_LISTED_IDS
 from expunge.client.sync_client import Client
-from expunge.data.id_columns import find_rounded_ids, normalize_id_column
-from expunge.data.ids import find_damage
-from expunge.data.parallel import map_in_threads
+from expunge.data.kernels.parallel import map_in_threads
+from expunge.data.records.id_columns import find_rounded_ids, normalize_id_column
+from expunge.data.records.ids import find_id_error
 
 DOWNLOAD_THREAD_COUNT = 3
 ROUNDING_REASON = "has only zeros after digit 15, like every long id of its shard, as a spreadsheet rounds it"
@@ -35,7 +35,7 @@ def find_irregular_ids(client: Client, shard_index: int) -> list[StoredId]:
     canonical_ids, _ = normalize_id_column(ids, "auto")
     is_irregular = pc.not_equal(ids, canonical_ids).fill_null(True)
     pairs = zip(ids.filter(is_irregular).to_pylist(), counts.filter(is_irregular).to_pylist(), strict=True)
-    items = [StoredId(user_id, count, find_damage(user_id) or RESPELLING_REASON) for user_id, count in pairs]
+    items = [StoredId(user_id, count, find_id_error(user_id) or RESPELLING_REASON) for user_id, count in pairs]
     return items + [StoredId(ids[row].as_py(), counts[row].as_py(), ROUNDING_REASON) for row in find_rounded_ids(ids)]
 
 

@@ -3,7 +3,7 @@
 from pathlib import Path
 
 from expunge.cli.output import format_table, print_result
-from expunge.cluster.founding import load_founding_config
+from expunge.cluster.defaults import load_initial_config
 from expunge.models.conformance import check_model
 
 
@@ -19,7 +19,7 @@ def run_check_model(name: str | None = None, /, *, config: Path | None = None, j
     json
         Print the result as JSON.
     """
-    specification = load_founding_config(config, name).get_specification()
+    specification = load_initial_config(config, name).get_specification()
     checks = check_model(specification)
     is_conformant = all(check.error is None for check in checks)
     table = format_table([(check.name, f"FAILED: {check.error}" if check.error else "passed") for check in checks])

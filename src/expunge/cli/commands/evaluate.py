@@ -19,10 +19,10 @@ from expunge.cli.output import create_progress, format_table, print_result, trac
 from expunge.cli.scoring import ScoredRecords, score_records
 from expunge.client.sync_client import Client
 from expunge.config import EnsembleConfig
-from expunge.data.parallel import map_in_threads
-from expunge.data.readers import read_records
-from expunge.data.revisions import collect_markers, remove_superseded_records
+from expunge.data.kernels.parallel import map_in_threads
+from expunge.data.objects.revisions import collect_markers, remove_superseded_records
 from expunge.errors import ForbiddenError, InvalidInputError, UnavailableError
+from expunge.files.readers import read_records
 from expunge.models.metrics import DecisionMetrics, Metrics, compute_decision_metrics, compute_metrics
 from expunge.models.registry import load_model
 

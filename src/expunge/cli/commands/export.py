@@ -17,12 +17,12 @@ from expunge.cli.output import create_progress, print_result
 from expunge.cli.private_file import create_private_file
 from expunge.cli.user_results import write_csv
 from expunge.client.sync_client import Client
-from expunge.data.parallel import map_in_threads
-from expunge.data.readers.formats import get_compression, get_file_format, has_known_format
-from expunge.data.records import REVISION_FIELD, add_revision_column, get_record_schema
-from expunge.data.retention_dates import KEEP_UNDATED_METADATA, UNDATED_COLUMN, match_undated_corrections
-from expunge.data.spreadsheet_cells import APOSTROPHE_ESCAPE, ESCAPE_COLUMN
+from expunge.data.kernels.parallel import map_in_threads
+from expunge.data.records.retention_dates import KEEP_UNDATED_METADATA, UNDATED_COLUMN, match_undated_corrections
+from expunge.data.records.schema import REVISION_FIELD, add_revision_column, get_record_schema
+from expunge.data.records.spreadsheet_cells import APOSTROPHE_ESCAPE, ESCAPE_COLUMN
 from expunge.errors import InvalidInputError
+from expunge.files.readers.formats import get_compression, get_file_format, has_known_format
 
 DOWNLOAD_THREAD_COUNT = 3
 ROW_GROUP_BYTES = 32 * 1024**2

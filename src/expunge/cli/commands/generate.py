@@ -4,11 +4,11 @@ from pathlib import Path
 
 from expunge.cli.output import create_progress, print_result
 from expunge.cli.private_file import create_private_file
-from expunge.data.readers.formats import get_compression, get_file_format
-from expunge.data.record_mapping import FileFormat
-from expunge.data.synthetic import SyntheticData
-from expunge.data.writers import write_records
 from expunge.errors import InvalidInputError
+from expunge.files.readers.formats import get_compression, get_file_format
+from expunge.files.record_mapping import FileFormat
+from expunge.files.synthetic import SyntheticData
+from expunge.files.writers import write_records
 
 MAX_HELD_OUT_RECORDS = 10_000_000
 

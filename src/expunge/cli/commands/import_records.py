@@ -19,9 +19,9 @@ from expunge.cli.output import create_progress, print_result
 from expunge.cli.private_file import create_private_file
 from expunge.cli.rejects_file import RejectsWriter
 from expunge.client.sync_client import Client
-from expunge.data.readers.datasets import list_record_files, list_skipped_files
-from expunge.data.records import concatenate_records
+from expunge.data.records.schema import concatenate_records
 from expunge.errors import ExpungeError, ForbiddenError, InvalidInputError, UnavailableError
+from expunge.files.readers.datasets import list_record_files, list_skipped_files
 
 MAX_IGNORED_COLUMNS = 100
 MAX_PRINTED_FILES = 10

@@ -9,11 +9,12 @@ from msgspec.structs import replace
 
 from expunge.cli.output import create_progress, print_result
 from expunge.cli.plan_report import SHAPE_DESCRIPTIONS, Plan, format_plan
-from expunge.cluster.founding import load_founding_config
+from expunge.cluster.defaults import load_initial_config
 from expunge.config import Config
-from expunge.control.planning import prediction, recommendation
-from expunge.control.planning.chart import draw_wave
-from expunge.control.planning.workload import (
+from expunge.errors import InvalidInputError
+from expunge.planning import prediction, recommendation
+from expunge.planning.chart import draw_wave
+from expunge.planning.workload import (
     WAVE_SHAPES,
     Layout,
     Placement,
@@ -21,7 +22,6 @@ from expunge.control.planning.workload import (
     WaveShape,
     Workload,
 )
-from expunge.errors import InvalidInputError
 
 Values = TypeVar("Values")
 
@@ -121,7 +121,7 @@ def run_plan(
     from expunge.cli.serving_cost import plan_serving
     from expunge.cli.training_cost import ModelBytes, measure_model_bytes, measure_record_seconds
 
-    settings = load_founding_config(config)
+    settings = load_initial_config(config)
     if not 0 < predictions_per_second <= 1e9:
         raise InvalidInputError(f"--predictions-per-second must be above 0 and at most 1e9: {predictions_per_second}")
     for name, value in {"slice-days": slice_days, "record-bytes": record_bytes, "state-bytes": state_bytes}.items():

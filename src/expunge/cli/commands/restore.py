@@ -20,9 +20,9 @@ from expunge.cluster.deployment import (
 )
 from expunge.cluster.files import lock_data_directory
 from expunge.config import ClusterConfig
-from expunge.control.recovery_report import describe_findings, join_names
+from expunge.control.state.recovery_report import describe_findings, join_names
 from expunge.errors import InvalidInputError
-from expunge.storage.restore_files import write_restore_marker
+from expunge.storage.objects.restore_files import write_restore_marker
 
 
 def run_restore(

@@ -7,12 +7,12 @@ from typing import Annotated
 from cyclopts import Parameter
 
 from expunge.api import ClusterStatus, Problem, RetentionStatus, ShardStatus, StatusErrorBody, WaveProgress
-from expunge.catalog import FOUNDING_ENSEMBLE_ID
+from expunge.catalog import DEFAULT_ENSEMBLE_ID
 from expunge.cli.commands.ensemble import format_ensembles
 from expunge.cli.connection import DEFAULT_CONNECTION, ConnectionOptions, open_client
 from expunge.cli.output import format_table, print_error, print_result
 from expunge.client.sync_client import Client
-from expunge.control.health import (
+from expunge.control.status.health import (
     CONTACT_TIMEOUT_SECONDS,
     PROBLEM_SEVERITIES,
     compute_health,
@@ -45,7 +45,7 @@ def format_retention(retention: RetentionStatus, undated_count: int) -> str:
 
 
 def has_other_ensembles(status: ClusterStatus) -> bool:
-    return any(ensemble.id != FOUNDING_ENSEMBLE_ID for ensemble in status.ensembles)
+    return any(ensemble.id != DEFAULT_ENSEMBLE_ID for ensemble in status.ensembles)
 
 
 def format_summary(status: ClusterStatus) -> str:

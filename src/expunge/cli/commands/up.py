@@ -10,7 +10,7 @@ from expunge.cluster.deployment import read_stored_cluster, resolve_local_deploy
 from expunge.cluster.directory_location import record_directory_location
 from expunge.cluster.files import lock_data_directory
 from expunge.errors import InvalidInputError
-from expunge.storage.restore_files import describe_pending_restore
+from expunge.storage.objects.restore_files import describe_pending_restore
 
 
 def run_up(

@@ -16,8 +16,8 @@ from expunge.cli.scoring import score_records
 from expunge.client.sync_client import Client, Erasure
 from expunge.cluster.temporary import TemporaryCluster
 from expunge.config import ErasureConfig
-from expunge.data.records import validate_records
-from expunge.data.synthetic import SyntheticData
+from expunge.data.records.schema import validate_records
+from expunge.files.synthetic import SyntheticData
 from expunge.models.metrics import compute_metrics
 
 SMALL_PROFILE_SCALE = 0.001

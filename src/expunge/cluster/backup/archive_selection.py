@@ -15,7 +15,8 @@ from dataclasses import dataclass
 from expunge.config import FIRST_QUORUM_GENERATION, ProcessSettings
 from expunge.errors import InvalidInputError
 from expunge.recovery.history import get_first_version_limit
-from expunge.storage.archive_search import (
+from expunge.storage.archive.ledger_archive import ArchiveRecord, LedgerArchive
+from expunge.storage.archive.search import (
     ArchiveSearch,
     create_archive_record,
     describe_missing_erasures,
@@ -23,7 +24,6 @@ from expunge.storage.archive_search import (
     list_other_archives,
     read_fork_heads,
 )
-from expunge.storage.ledger_archive import ArchiveRecord, LedgerArchive
 from expunge.storage.owner import Owner, read_cluster_location
 
 

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from expunge.config import NodeConfig, ProcessSettings
 from expunge.services.object_access import BlockingObjectAccess
-from expunge.storage.object_backends import open_object_store
+from expunge.storage.objects.backends import open_object_store
 from expunge.transport.rpc import RpcPool
 
 

@@ -15,19 +15,19 @@ from typing import BinaryIO, TypeVar
 import msgspec
 from msgspec.structs import replace
 
-from expunge.catalog import MAX_SHARD_COUNT, Catalog, create_founding_catalog, get_local_index
+from expunge.catalog import MAX_SHARD_COUNT, Catalog, create_default_catalog, get_local_index
 from expunge.client.sync_client import Client
 from expunge.cluster.backup.ledger_copy import LedgerCut
 from expunge.cluster.files import create_private_directory, open_private, read_versioned_json, write_private_file
 from expunge.config import TrainingSpecification
-from expunge.data.parallel import map_in_threads
-from expunge.data.shard_manifest import ShardManifest
+from expunge.data.kernels.parallel import map_in_threads
+from expunge.data.objects.shard_manifest import ShardManifest
 from expunge.errors import EnsembleBusyError, ExpungeError, InvalidInputError, OverloadedError, UnavailableError
 from expunge.format_versions import BACKUP_FORMAT
 from expunge.formats import ShardCopy
-from expunge.storage.archives import ArchiveReader, LedgerCopy
-from expunge.storage.durability import sync_descriptor
-from expunge.storage.ledger_protocol import LedgerItem
+from expunge.storage.backup_files import ArchiveReader, LedgerCopy
+from expunge.storage.disk.durability import sync_descriptor
+from expunge.storage.ledger.protocol import LedgerItem
 from expunge.training.manifests import decode_manifest
 
 SUMMARY_FILE_NAME = "backup.json"
@@ -206,7 +206,7 @@ class Backup:
 
     def _create_catalog(self) -> Catalog:
         """The catalog is that of the backup's end. An ensemble that was built only by then has no archives."""
-        catalog = self.ledger.catalog or create_founding_catalog(self.ledger.identity.specification)
+        catalog = self.ledger.catalog or create_default_catalog(self.ledger.identity.specification)
         ensembles = tuple(
             item
             if get_shard_file_name(item.shard_indexes[0]) in self.summary.digests

@@ -7,7 +7,7 @@ from expunge.config import NodeConfig
 from expunge.control.replicas import REPLICA_COUNT, compute_quorum_size, get_layout
 from expunge.errors import DiskFullError
 from expunge.formats import get_shard_group
-from expunge.storage.object_protocol import DiskDescription
+from expunge.storage.objects.protocol import DiskDescription
 
 
 def check_free_space(

@@ -13,9 +13,9 @@ from msgspec import msgpack
 from expunge.errors import InvalidInputError
 from expunge.formats import LedgerEntry, LedgerHead
 from expunge.recovery.ledger_merge import find_missing_sequence
-from expunge.storage.ledger import ENTRY_PREFIX, LATE_ERASURE_PREFIX, WATERMARK_KEY, get_entry_head
-from expunge.storage.ledger_protocol import LedgerItem, create_item
-from expunge.storage.objects import compute_digest
+from expunge.storage.ledger.client import ENTRY_PREFIX, LATE_ERASURE_PREFIX, WATERMARK_KEY, get_entry_head
+from expunge.storage.ledger.protocol import LedgerItem, create_item
+from expunge.storage.objects.interface import compute_digest
 
 # The keys with these prefixes end in the id of an erasure.
 _ERASURE_PREFIXES = ("erasure/", "status/", LATE_ERASURE_PREFIX)

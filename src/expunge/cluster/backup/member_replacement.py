@@ -8,11 +8,11 @@ import logging
 from collections.abc import Awaitable, Callable, Collection
 
 from expunge.cluster.backup.restoration import LedgerLoss
-from expunge.cluster.quorum_keeper import select_newest_quorum
-from expunge.cluster.start_counters import GetMemberState
+from expunge.cluster.etcd.start_counters import GetMemberState
+from expunge.cluster.quorum_synchronizer import select_newest_quorum
 from expunge.config import ClusterConfig, NodeConfig, Quorum
-from expunge.control.quorum import MIN_MEMBER_COUNT, has_majority
-from expunge.control.start_rule import count_tolerated_absences
+from expunge.control.quorum.changes import MIN_MEMBER_COUNT, has_majority
+from expunge.control.quorum.start_rule import count_tolerated_absences
 from expunge.errors import InvalidInputError
 from expunge.recovery.nodes import call_available_nodes
 from expunge.storage.quorum_view import ExchangeQuorum
@@ -24,7 +24,7 @@ logger = logging.getLogger(__name__)
 def plan_replacement(quorum: Quorum, cluster: ClusterConfig, survivors: Collection[NodeConfig]) -> Quorum:
     """Return the next record: the members among `survivors`, and configured nodes in place of the others."""
     members = {node.name: node for node in quorum.members if node in survivors}
-    for node in (*cluster.list_founding_members(), *cluster.nodes):
+    for node in (*cluster.list_initial_members(), *cluster.nodes):
         if len(members) < max(len(quorum.members), MIN_MEMBER_COUNT):
             members.setdefault(node.name, node)
     if len(members) < MIN_MEMBER_COUNT:

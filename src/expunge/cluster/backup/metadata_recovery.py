@@ -17,9 +17,9 @@ from expunge.cluster.deployment import Deployment
 from expunge.cluster.supervisor import Supervisor
 from expunge.config import ProcessSettings
 from expunge.errors import ExpungeError, UnavailableError
-from expunge.storage.commit_log import LOG_END_KEY, LOG_START_KEY, CorruptPositionError, read_position
-from expunge.storage.metadata import MetadataStore
-from expunge.storage.metadata_backends import open_metadata_store
+from expunge.storage.metadata.backends import open_metadata_store
+from expunge.storage.metadata.commit_log import LOG_END_KEY, LOG_START_KEY, CorruptPositionError, read_position
+from expunge.storage.metadata.interface import MetadataStore
 
 logger = logging.getLogger(__name__)
 

@@ -13,8 +13,8 @@ from expunge.cluster.backup.directory import Backup
 from expunge.cluster.backup.surviving_disks import SurvivingDisks
 from expunge.config import ProcessSettings
 from expunge.control.replicas import get_layout
-from expunge.data.parallel import DEFAULT_THREAD_COUNT, map_in_threads
-from expunge.data.tombstones import TombstoneIndex
+from expunge.data.kernels.parallel import DEFAULT_THREAD_COUNT, map_in_threads
+from expunge.data.tombstones.index import TombstoneIndex
 from expunge.formats import BatchObject, ShardCopy, get_shard_group
 from expunge.models.registry import load_model
 from expunge.recovery.evidence import Inventory

@@ -23,12 +23,12 @@ from expunge.cluster.backup.free_space import check_free_space
 from expunge.cluster.backup.record_merge import RecordMerge, ReportProgress
 from expunge.cluster.backup.surviving_disks import SurvivingDisks
 from expunge.config import NodeConfig, ProcessSettings, Quorum, TrainingSpecification
-from expunge.control.membership import load_members
-from expunge.control.quorum import compute_majority_size
+from expunge.control.nodes.membership import load_members
+from expunge.control.quorum.changes import compute_majority_size
+from expunge.control.quorum.start_rule import count_tolerated_absences
 from expunge.control.replicas import compute_quorum_size
-from expunge.control.start_rule import count_tolerated_absences
-from expunge.data.object_kinds import ObjectKind, get_object_kind
-from expunge.data.shard_manifest import ShardManifest
+from expunge.data.objects.object_kinds import ObjectKind, get_object_kind
+from expunge.data.objects.shard_manifest import ShardManifest
 from expunge.errors import (
     ConflictError,
     DiskFullError,
@@ -56,17 +56,17 @@ from expunge.recovery.plan import RecoveryPlan, plan_recovery
 from expunge.recovery.shards import ShardPlan
 from expunge.services.ensemble_models import load_ensemble_model
 from expunge.services.identity import IDENTITY_KEY
-from expunge.storage.archive_forks import collect_erasure_ids
-from expunge.storage.archive_search import NO_LOCATION, find_archives
-from expunge.storage.commit_log import CommitLog, Position, read_position
-from expunge.storage.ledger import WATERMARK_KEY, Ledger
-from expunge.storage.ledger_archive import LedgerArchive
-from expunge.storage.ledger_protocol import ReadItems
-from expunge.storage.metadata import MetadataStore
-from expunge.storage.object_backends import open_bucket
-from expunge.storage.object_protocol import DescribeDisk, DiskDescription
+from expunge.storage.archive.forks import collect_erasure_ids
+from expunge.storage.archive.ledger_archive import LedgerArchive
+from expunge.storage.archive.search import NO_LOCATION, find_archives
+from expunge.storage.ledger.client import WATERMARK_KEY, Ledger
+from expunge.storage.ledger.protocol import ReadItems
+from expunge.storage.metadata.commit_log import CommitLog, Position, read_position
+from expunge.storage.metadata.interface import MetadataStore
+from expunge.storage.objects.backends import open_bucket
+from expunge.storage.objects.protocol import DescribeDisk, DiskDescription
+from expunge.storage.objects.restore_files import RestoreAttempt
 from expunge.storage.quorum_view import QUORUM_KEY
-from expunge.storage.restore_files import RestoreAttempt
 from expunge.transport.rpc import RpcPool
 
 logger = logging.getLogger(__name__)
@@ -75,7 +75,7 @@ logger = logging.getLogger(__name__)
 LedgerLoss = Literal["none", "one_node", "all_nodes"]
 
 # A leader that any standby does not hear from commits four times a second.
-LEADER_SILENCE_SECONDS = 0.6
+LEADER_TIMEOUT_SECONDS = 0.6
 TWO_LEDGERS_ADVICE = "pass --allow-two-ledgers if no other node was rolled back"
 
 
@@ -481,8 +481,8 @@ class Restoration:
     async def _wait_for_commit(self, old_state: OldState) -> None:
         """Give a leader of `old_state` time to commit. An idle one does so only for a linearizable request."""
         nodes = {record.node for record in load_members(old_state.stored)}
-        calls = self._pool.call_nodes(nodes, "controller", GetLedgerHead(), LEADER_SILENCE_SECONDS)
-        await asyncio.gather(calls, asyncio.sleep(LEADER_SILENCE_SECONDS))
+        calls = self._pool.call_nodes(nodes, "controller", GetLedgerHead(), LEADER_TIMEOUT_SECONDS)
+        await asyncio.gather(calls, asyncio.sleep(LEADER_TIMEOUT_SECONDS))
 
     async def _read_old_state(self, log: CommitLog) -> OldState:
         config, commit_number = self._settings.config, log.position.commit_number

@@ -5,7 +5,7 @@ import contextlib
 import dataclasses
 import functools
 
-from expunge.catalog import FOUNDING_ENSEMBLE_ID
+from expunge.catalog import DEFAULT_ENSEMBLE_ID
 from expunge.cluster.backup.directory import Backup
 from expunge.cluster.backup.member_replacement import replace_lost_members
 from expunge.cluster.backup.metadata_recovery import connect_to_metadata, start_local_metadata
@@ -19,23 +19,23 @@ from expunge.cluster.backup.restoration import (
 )
 from expunge.cluster.deployment import Deployment, read_model_version, read_stored_cluster, store_deployment
 from expunge.cluster.ports import is_listening
-from expunge.cluster.quorum_keeper import fetch_current_quorum
+from expunge.cluster.quorum_synchronizer import fetch_current_quorum
 from expunge.cluster.supervisor import Supervisor
 from expunge.cluster.validation import check_machine
 from expunge.config import ProcessSettings, Service
-from expunge.control.quorum import compute_majority_size
-from expunge.control.start_rule import count_tolerated_absences
-from expunge.data.keys import compute_key_fingerprint
+from expunge.control.quorum.changes import compute_majority_size
+from expunge.control.quorum.start_rule import count_tolerated_absences
+from expunge.data.tombstones.keys import compute_key_fingerprint
 from expunge.errors import ConflictError, InvalidInputError, UnavailableError
 from expunge.formats import ClusterIdentity
 from expunge.models.registry import load_model
 from expunge.recovery.plan import LOST_LEDGER_ADVICE
 from expunge.services.peer_storage import check_common_prefix
 from expunge.services.store.identity_copy import read_bucket_identity
-from expunge.storage.commit_log import LeadershipLostError, read_position
-from expunge.storage.object_backends import open_bucket
-from expunge.storage.object_inventory import find_last_attempt_id
-from expunge.storage.object_protocol import DiskDescription
+from expunge.storage.metadata.commit_log import LeadershipLostError, read_position
+from expunge.storage.objects.backends import open_bucket
+from expunge.storage.objects.inventory import find_last_attempt_id
+from expunge.storage.objects.protocol import DiskDescription
 from expunge.storage.quorum_view import JoinRestoredCluster
 from expunge.transport.rpc import RpcPool
 
@@ -74,8 +74,8 @@ def restore_deployment(
 
 
 def _find_model_version(deployment: Deployment, backup: Backup | None) -> str:
-    """Return the version of the founding ensemble's model, whose plug-in is needed only to restore that ensemble."""
-    if backup and backup.catalog.find_ensemble(FOUNDING_ENSEMBLE_ID) is None:
+    """Return the version of the default ensemble's model, whose plug-in is needed only to restore that ensemble."""
+    if backup and backup.catalog.find_ensemble(DEFAULT_ENSEMBLE_ID) is None:
         return backup.ledger.identity.model_version
     stored_version = "" if backup else read_model_version(deployment)
     return stored_version or load_model(deployment.config.get_specification()).version

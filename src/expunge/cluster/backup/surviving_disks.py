@@ -10,14 +10,14 @@ from typing import Any, TypeVar
 
 import pyarrow as pa
 
-from expunge.catalog import FOUNDING_ENSEMBLE_ID, Catalog, get_ensemble_id
+from expunge.catalog import DEFAULT_ENSEMBLE_ID, Catalog, get_ensemble_id
 from expunge.config import NodeConfig
-from expunge.data.batches import decode_listed_ranges, list_ranges
-from expunge.data.checksums import matches_digest
-from expunge.data.object_kinds import PARTIAL_COPY_GROUP, ObjectKind, get_object_kind
-from expunge.data.parallel import map_in_threads
-from expunge.data.placement import compute_shard_indexes, group_rows
-from expunge.data.shard_manifest import ShardManifest
+from expunge.data.kernels.parallel import map_in_threads
+from expunge.data.objects.batches import decode_listed_ranges, list_ranges
+from expunge.data.objects.checksums import matches_digest
+from expunge.data.objects.object_kinds import PARTIAL_COPY_GROUP, ObjectKind, get_object_kind
+from expunge.data.objects.shard_manifest import ShardManifest
+from expunge.data.records.placement import compute_shard_indexes, group_rows
 from expunge.errors import InvariantError, NotFoundError, ObjectUnavailableError
 from expunge.formats import (
     BATCH_GROUP,
@@ -32,9 +32,11 @@ from expunge.protocol import Request, UnreadData
 from expunge.recovery.evidence import Inventory, OldState, StoredManifest
 from expunge.recovery.history import get_attempt_id
 from expunge.services.store.catalog_copy import read_bucket_catalogs
-from expunge.storage.bucket import Bucket
-from expunge.storage.object_files import KEY_PATTERN
-from expunge.storage.object_protocol import (
+from expunge.storage.bucket.objects import Bucket
+from expunge.storage.objects.files import KEY_PATTERN
+from expunge.storage.objects.interface import compute_digest
+from expunge.storage.objects.partial_copies import get_partial_copy_key, split_partial_copy
+from expunge.storage.objects.protocol import (
     DeleteObjects,
     DiskDescription,
     ListObjects,
@@ -42,9 +44,7 @@ from expunge.storage.object_protocol import (
     ReadUnverifiedObject,
     SaveRestoreAttempt,
 )
-from expunge.storage.objects import compute_digest
-from expunge.storage.partial_copies import get_partial_copy_key, split_partial_copy
-from expunge.storage.restore_files import RestoreAttempt
+from expunge.storage.objects.restore_files import RestoreAttempt
 from expunge.training.disk_records import read_stored_batch, read_stored_manifests
 from expunge.training.objects import Data
 from expunge.transport.frames import MAX_BODY_BYTES
@@ -271,10 +271,10 @@ class SurvivingDisks:
         stored_ids = set(map(get_ensemble_id, self.manifests))
         omitted_indexes = filter(None, map(parse_shard_group, self._omitted_holders))
         # Ensemble ids follow the clock, so the cluster's later ensembles have higher ones.
-        last_omitted_id = max(set(map(get_ensemble_id, omitted_indexes)) - stored_ids, default=FOUNDING_ENSEMBLE_ID)
+        last_omitted_id = max(set(map(get_ensemble_id, omitted_indexes)) - stored_ids, default=DEFAULT_ENSEMBLE_ID)
 
         def is_omitted(catalog: Catalog) -> bool:
-            created_ids = {ensemble.id for ensemble in catalog.ensembles} - {FOUNDING_ENSEMBLE_ID}
+            created_ids = {ensemble.id for ensemble in catalog.ensembles} - {DEFAULT_ENSEMBLE_ID}
             return bool(created_ids) and min(created_ids) <= last_omitted_id and created_ids.isdisjoint(stored_ids)
 
         return list(itertools.filterfalse(is_omitted, self.catalogs))

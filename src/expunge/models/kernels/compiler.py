@@ -7,7 +7,7 @@ from typing import Any, cast
 import numba
 import numpy as np
 
-from expunge.data.kernel_sources import Function, track_sources
+from expunge.data.kernels.kernel_sources import Function, track_sources
 
 _DIRECTORY = Path(__file__).parent
 track_kernel_sources = track_sources(*_DIRECTORY.glob("*.py"), _DIRECTORY.with_name("character_table.py"))

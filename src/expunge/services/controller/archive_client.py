@@ -12,13 +12,14 @@ from expunge.config import ProcessSettings
 from expunge.control import events
 from expunge.errors import ArchiveForkedError, UnavailableError
 from expunge.formats import EPOCH_SHIFT, LedgerHead
-from expunge.storage.archive_ownership import (
+from expunge.storage.archive.ledger_archive import ARCHIVE_KEY, ArchiveRecord, LedgerArchive
+from expunge.storage.archive.ownership import (
     find_archive_by_location,
     is_archive_owner,
     is_archive_superseded,
     supersede_archives,
 )
-from expunge.storage.archive_search import (
+from expunge.storage.archive.search import (
     ABSENT_ARCHIVE_MESSAGE,
     NO_LOCATION,
     ArchiveSearch,
@@ -32,10 +33,9 @@ from expunge.storage.archive_search import (
     open_location,
     record_shard_layout,
 )
-from expunge.storage.commit_log import LeadershipLostError
-from expunge.storage.ledger import Ledger, create_entry_item, decode_entry, get_parent_head
-from expunge.storage.ledger_archive import ARCHIVE_KEY, ArchiveRecord, LedgerArchive
-from expunge.storage.ledger_protocol import LedgerItem, create_item
+from expunge.storage.ledger.client import Ledger, create_entry_item, decode_entry, get_parent_head
+from expunge.storage.ledger.protocol import LedgerItem, create_item
+from expunge.storage.metadata.commit_log import LeadershipLostError
 from expunge.storage.owner import read_cluster_location
 
 logger = logging.getLogger(__name__)

@@ -6,7 +6,7 @@ Both have the path that owns the ledger archive. So has the same volume in a new
 from expunge.config import ProcessSettings
 from expunge.errors import ArchiveForkedError
 from expunge.recovery.evidence import OldState
-from expunge.storage.archive_search import ArchiveSearch
+from expunge.storage.archive.search import ArchiveSearch
 from expunge.storage.owner import read_cluster_location
 
 

@@ -14,20 +14,20 @@ from typing import NamedTuple
 
 from expunge.api import Problem
 from expunge.config import NodeConfig, ProcessSettings
-from expunge.control.health import create_problem
+from expunge.control.status.health import create_problem
 from expunge.errors import ExpungeError, UnavailableError
 from expunge.formats import ErasureDetails, LedgerHead, Message
 from expunge.protocol import Request
 from expunge.services.controller.archive_client import ArchiveSession
-from expunge.storage.archive_search import MissingKeysError, find_archives, get_id_rules, open_fork_index, open_location
-from expunge.storage.ledger import Ledger, decode_entry, get_entry_head
-from expunge.storage.ledger_archive import (
+from expunge.storage.archive.ledger_archive import (
     SEQUENCES_PER_BLOCK,
     ArchiveBlock,
     ArchiveRecord,
     LedgerArchive,
     get_block_index,
 )
+from expunge.storage.archive.search import MissingKeysError, find_archives, get_id_rules, open_fork_index, open_location
+from expunge.storage.ledger.client import Ledger, decode_entry, get_entry_head
 from expunge.storage.owner import read_cluster_location
 from expunge.storage.quorum_view import open_quorum_view
 from expunge.transport.rpc import RpcPool

@@ -8,16 +8,16 @@ import asyncio
 import contextlib
 
 from expunge.config import ProcessSettings
-from expunge.control.archive_progress import ArchiveProgress
+from expunge.control.erasure.archive_progress import ArchiveProgress
 from expunge.errors import UnavailableError
 from expunge.protocol import Request
 from expunge.services.controller.archive_client import ArchiveClient
-from expunge.storage.archive_search import (
+from expunge.storage.archive.ledger_archive import ArchiveRecord
+from expunge.storage.archive.search import (
     ABSENT_ARCHIVE_MESSAGE,
     create_archive_record,
     open_location,
 )
-from expunge.storage.ledger_archive import ArchiveRecord
 from expunge.storage.quorum_view import open_quorum_view
 from expunge.transport.quorum import gather_quorum
 from expunge.transport.rpc import RpcPool

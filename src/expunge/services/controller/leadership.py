@@ -17,12 +17,12 @@ from expunge import protocol
 from expunge.api import ClusterStatus
 from expunge.config import ProcessSettings, Quorum
 from expunge.control import events
-from expunge.control.leader import MAX_COMMIT_SECONDS, Leader
+from expunge.control.leader.term import MAX_COMMIT_SECONDS, Leader
 from expunge.control.loading import LoadedState
 from expunge.control.machine import ControlMachine
-from expunge.control.quorum import create_quorum_status
-from expunge.control.reachability import CHECK_INTERVAL_SECONDS, Reachability
-from expunge.control.status import create_status
+from expunge.control.quorum.changes import create_quorum_status
+from expunge.control.quorum.reachability import CHECK_INTERVAL_SECONDS, Reachability
+from expunge.control.status.summary import create_status
 from expunge.errors import ExpungeError, NotLeaderError, UnavailableError
 from expunge.services.controller.activity import ActivityMonitor
 from expunge.services.controller.archive_client import ArchiveSession
@@ -34,8 +34,8 @@ from expunge.services.controller.quorum_probe import QuorumProbe
 from expunge.services.controller.rollback_guard import RollbackGuard
 from expunge.services.identity import create_identity
 from expunge.services.shared_reads import SharedReads
-from expunge.storage.commit_log import CommitLog, LeadershipLostError
-from expunge.storage.ledger import Ledger
+from expunge.storage.ledger.client import Ledger
+from expunge.storage.metadata.commit_log import CommitLog, LeadershipLostError
 
 Result = TypeVar("Result")
 
@@ -140,7 +140,7 @@ class Leadership:
             # After an answer, the standby would take over without the start-up checks and their skip of versions.
             raise NotLeaderError("this controller has not committed in its term yet")
         now = time.monotonic()
-        if request.has_heard:
+        if request.has_received_heartbeat:
             self._watch_times[request.node_name] = now
         self._reachability.record_standby_call(request.node_name, request.is_connection_refused)
         return None if self.leader.get_commit_seconds(now) > WATCH_TIMEOUT_SECONDS else self._log.position.commit_number

@@ -2,7 +2,7 @@
 
 from expunge.control import events
 from expunge.errors import UnavailableError
-from expunge.storage.ledger import Ledger
+from expunge.storage.ledger.client import Ledger
 
 
 async def execute_ledger_command(ledger: Ledger, command: events.LedgerCommand) -> events.Event:

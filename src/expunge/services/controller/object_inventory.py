@@ -1,10 +1,10 @@
 """Asks the stores and the bucket whether the objects are as old as the control state, and for its open ingests."""
 
 from expunge.config import ProcessSettings
-from expunge.control.membership import load_members
+from expunge.control.nodes.membership import load_members
 from expunge.recovery.evidence import Inventory, OldState
 from expunge.recovery.nodes import call_available_nodes
-from expunge.storage.object_inventory import InspectObjects, RecoverBatches, create_inventory
+from expunge.storage.objects.inventory import InspectObjects, RecoverBatches, create_inventory
 from expunge.transport.rpc import RpcPool
 
 
@@ -15,7 +15,7 @@ async def collect_inventory(settings: ProcessSettings, pool: RpcPool, old_state:
     replies = await call_available_nodes(pool, nodes, "store", request)
     inventories = list(replies.values())
     if settings.config.cluster.s3 is not None:
-        from expunge.storage.object_backends import open_bucket  # Only clusters with a bucket import obstore.
+        from expunge.storage.objects.backends import open_bucket  # Only clusters with a bucket import obstore.
 
         if bucket := open_bucket(settings):
             inventories.append(create_inventory(request, set(await bucket.list_keys())))

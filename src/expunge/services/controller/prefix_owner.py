@@ -23,7 +23,7 @@ async def maintain_prefix_owner(settings: ProcessSettings, view: QuorumView) -> 
     cluster, prefix = settings.config.cluster, settings.bucket_prefix
     if cluster.s3 is None or prefix is None or settings.is_local_cluster:
         return
-    from expunge.storage.bucket_owners import OwnerRecords  # Only clusters with a bucket import obstore.
+    from expunge.storage.bucket.owners import OwnerRecords  # Only clusters with a bucket import obstore.
 
     records, attempted_quorum, due_time = OwnerRecords(cluster.s3, settings.secrets), None, -math.inf
     while True:

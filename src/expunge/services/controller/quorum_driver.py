@@ -1,4 +1,4 @@
-"""The leader's I/O for the quorum changes of `control/quorum.py`.
+"""The leader's I/O for the quorum changes of `control/quorum/changes.py`.
 
 The driver keeps no state. Each step starts from the committed record, and commits the next by comparing with it, so a
 crash or a deposed leader can only delay a change.
@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from expunge.config import FIRST_QUORUM_GENERATION, NodeConfig, ProcessSettings, Quorum, QuorumChange, Service
 from expunge.control.machine import ControlMachine
-from expunge.control.quorum import (
+from expunge.control.quorum.changes import (
     advance_change,
     find_ledger_blocker,
     find_service_blocker,
@@ -32,13 +32,13 @@ from expunge.services.controller.quorum_probe import (
     find_unreachable_names,
     measure_blocked_seconds,
 )
-from expunge.storage.ledger_protocol import GetLedgerReport
-from expunge.storage.metadata import MetadataStore
+from expunge.storage.ledger.protocol import GetLedgerReport
+from expunge.storage.metadata.interface import MetadataStore
 from expunge.storage.quorum_view import QUORUM_KEY, ExchangeQuorum, SupervisorReport, open_quorum_view
 from expunge.transport.rpc import RpcPool
 
 if TYPE_CHECKING:
-    from expunge.storage.etcd_connection import EtcdConnection
+    from expunge.storage.metadata.etcd_connection import EtcdConnection
 
 logger = logging.getLogger(__name__)
 
@@ -57,7 +57,7 @@ class QuorumDriver:
         self._pool = RpcPool(settings.secrets.internal_token, self._cluster.tls)
         self._etcd: EtcdConnection | None = None
         if self._cluster.has_managed_etcd() and settings.sqlite_path is None:
-            from expunge.storage.etcd_connection import connect_to_etcd  # gRPC takes about 0.3 s to import.
+            from expunge.storage.metadata.etcd_connection import connect_to_etcd  # gRPC takes about 0.3 s to import.
 
             self._etcd = connect_to_etcd(settings)
         self._published_rank = (0, FIRST_QUORUM_GENERATION)
@@ -169,8 +169,8 @@ class QuorumDriver:
         """Make the members of managed etcd match the record, or return what that waits for. A node adds itself."""
         if self._etcd is None:
             return None
-        from expunge.storage import etcd_members
-        from expunge.storage.etcd_connection import get_managed_url
+        from expunge.storage.metadata import etcd_members
+        from expunge.storage.metadata.etcd_connection import get_managed_url
 
         # The record is read after the list, so not even a deposed leader takes a newly added member for a removed one.
         members = {member.peer_url: member for member in await etcd_members.list_etcd_members(self._etcd)}
@@ -189,7 +189,7 @@ class QuorumDriver:
         return reason
 
     async def _promote_learner(self, node: NodeConfig, member_id: int) -> None:
-        from expunge.storage import etcd_members
+        from expunge.storage.metadata import etcd_members
 
         assert self._etcd is not None
         # A lost learner never catches up, and would block its own removal. A removed one rejoins as a voter.

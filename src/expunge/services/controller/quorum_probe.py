@@ -13,17 +13,17 @@ from functools import partial
 from typing import TYPE_CHECKING, Any
 
 from expunge.config import NodeConfig, ProcessSettings, Quorum, Service
-from expunge.control.grantor import RenewLease
-from expunge.control.lease import NO_VERSION
+from expunge.control.quorum.grantor import RenewLease
+from expunge.control.quorum.lease import NO_VERSION
 from expunge.errors import ExpungeError, NotLeaderError
 from expunge.protocol import ProbeLeader, Request
-from expunge.storage.ledger_protocol import ReadItems
+from expunge.storage.ledger.protocol import ReadItems
 from expunge.storage.quorum_view import open_quorum_view
 from expunge.transport.quorum import gather_replies
 from expunge.transport.rpc import RpcPool
 
 if TYPE_CHECKING:
-    from expunge.storage.etcd_connection import EtcdConnection
+    from expunge.storage.metadata.etcd_connection import EtcdConnection
 
 logger = logging.getLogger(__name__)
 
@@ -60,7 +60,7 @@ async def find_unreachable_names(
 
     probes = {item: probe_nodes(partial(_probe_service, pool, item), quorum.list_nodes()) for item in _PROBE_REQUESTS}
     if managed_etcd is not None:
-        from expunge.storage.etcd_connection import get_managed_url
+        from expunge.storage.metadata.etcd_connection import get_managed_url
 
         # A joining node's etcd is a learner, which refuses the probe.
         probes["etcd"] = probe_nodes(
@@ -99,7 +99,7 @@ class QuorumProbe:
     async def run_probes(self) -> None:
         view, connection = open_quorum_view(self._settings), None
         if self._settings.config.cluster.metadata == "etcd":
-            from expunge.storage.etcd_connection import connect_to_etcd  # gRPC takes about 0.3 s to import.
+            from expunge.storage.metadata.etcd_connection import connect_to_etcd  # gRPC takes about 0.3 s to import.
 
             connection = connect_to_etcd(self._settings)
         while True:

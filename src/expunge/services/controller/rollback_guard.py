@@ -13,7 +13,7 @@ import time
 from collections.abc import Callable, Iterator
 
 from expunge.config import ProcessSettings
-from expunge.control.recovery_report import describe_findings
+from expunge.control.state.recovery_report import describe_findings
 from expunge.errors import ArchiveUnreadableError, RolledBackError, UnavailableError
 from expunge.formats import ErasureStatus, LedgerHead
 from expunge.recovery.evidence import Evidence, Inventory, OldState
@@ -30,12 +30,12 @@ from expunge.services.controller.version_reservation import (
     plan_reservation,
 )
 from expunge.services.identity import create_identity
-from expunge.storage.archive_search import UNKNOWN_ID_RULES_MESSAGE, ArchiveSearch
-from expunge.storage.commit_log import CommitLog, LeadershipLostError, Position, read_position
-from expunge.storage.ledger import Ledger
-from expunge.storage.ledger_archive import LedgerArchive
-from expunge.storage.ledger_check import find_missing_entry
-from expunge.storage.metadata import MetadataStore
+from expunge.storage.archive.ledger_archive import LedgerArchive
+from expunge.storage.archive.search import UNKNOWN_ID_RULES_MESSAGE, ArchiveSearch
+from expunge.storage.ledger.check import find_missing_entry
+from expunge.storage.ledger.client import Ledger
+from expunge.storage.metadata.commit_log import CommitLog, LeadershipLostError, Position, read_position
+from expunge.storage.metadata.interface import MetadataStore
 from expunge.transport.quorum import QuorumError
 from expunge.transport.rpc import RpcPool
 

@@ -15,7 +15,7 @@ import msgspec
 
 from expunge import formats, protocol
 from expunge.config import ProcessSettings
-from expunge.control.leader import MAX_COMMIT_SECONDS
+from expunge.control.leader.term import MAX_COMMIT_SECONDS
 from expunge.errors import ExpungeError, NotLeaderError, RolledBackError, UnavailableError
 from expunge.services.controller.archive_client import RollbackSuspectedError
 from expunge.services.controller.archive_monitor import ArchiveVerifier, VerifyArchiveAccess
@@ -34,11 +34,17 @@ from expunge.services.identity import (
     describe_object_store,
 )
 from expunge.services.store.concurrency import run_until_stopped
-from expunge.storage.commit_log import CommitLog, LeadershipLostError, Position, confirm_position, read_position
-from expunge.storage.ledger import Ledger
-from expunge.storage.metadata_backends import open_metadata_store
+from expunge.storage.ledger.client import Ledger
+from expunge.storage.metadata.backends import open_metadata_store
+from expunge.storage.metadata.commit_log import (
+    CommitLog,
+    LeadershipLostError,
+    Position,
+    confirm_position,
+    read_position,
+)
+from expunge.storage.objects.restore_files import describe_pending_restore, read_restore_attempt
 from expunge.storage.quorum_view import open_quorum_view
-from expunge.storage.restore_files import describe_pending_restore, read_restore_attempt
 from expunge.transport.rpc import Handler, RpcPool, RpcServer
 
 logger = logging.getLogger(__name__)
@@ -129,11 +135,11 @@ class Controller:
         tombstone_key = bytes.fromhex(self._settings.secrets.tombstone_key)
         return Standby(self._settings.config, self._store, tombstone_key, self._call_leader)
 
-    async def _call_leader(self, leader_id: bytes, has_heard: bool) -> int | None:
+    async def _call_leader(self, leader_id: bytes, has_received_heartbeat: bool) -> int | None:
         for node in self._view.get_quorum().list_nodes():
             if leader_id.startswith(f"{node.name}/".encode()):
                 is_refused = self.connection_probe.is_refused_only_by(node.name)
-                request = protocol.WatchLeader(self._settings.node.name, leader_id, has_heard, is_refused)
+                request = protocol.WatchLeader(self._settings.node.name, leader_id, has_received_heartbeat, is_refused)
                 return await self._pool.call(node.host, node.get_port("controller"), request, POLL_SECONDS)
         raise NotLeaderError(f"{leader_id=} is not on a member of the quorum")
 

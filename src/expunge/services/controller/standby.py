@@ -14,8 +14,8 @@ from collections.abc import Awaitable, Callable
 from expunge.config import Config
 from expunge.control.loading import LoadedState, StateLoader
 from expunge.errors import UnavailableError
-from expunge.storage.commit_log import CommitLog, Heartbeat, Position, read_heartbeat
-from expunge.storage.metadata import MetadataStore
+from expunge.storage.metadata.commit_log import CommitLog, Heartbeat, Position, read_heartbeat
+from expunge.storage.metadata.interface import MetadataStore
 
 # A standby takes over after it has seen neither an answer nor a commit for this long.
 TAKEOVER_SECONDS = 2
@@ -35,7 +35,7 @@ class Standby:
         tombstone_key: bytes,
         call_leader: Callable[[bytes, bool], Awaitable[int | None]],
     ) -> None:
-        """`call_leader` sends WatchLeader with its `leader_id` and `has_heard`."""
+        """`call_leader` sends WatchLeader with its `leader_id` and `has_received_heartbeat`."""
         self._call_leader = call_leader
         self._loader = StateLoader(config, tombstone_key)
         self._store = store
@@ -48,20 +48,24 @@ class Standby:
 
     async def wait_for_leader_timeout(self, on_running_leader: Callable[[], None]) -> Position:
         """Return the position at which the leader has resigned or timed out."""
-        heartbeat, has_heard = await read_heartbeat(self._store), False
+        heartbeat, has_received_heartbeat = await read_heartbeat(self._store), False
         unchanged_poll_count, self._contact_time = 0, time.monotonic()
         while (leader_id := heartbeat.position.leader_id) is not None and not self._has_timed_out(unchanged_poll_count):
             if unchanged_poll_count * POLL_SECONDS >= PRELOAD_SECONDS:
                 await self.start_loading(heartbeat.position)
-            previous, had_heard = heartbeat, has_heard
-            answer, _ = await asyncio.gather(self._ask_leader(leader_id, had_heard), asyncio.sleep(POLL_SECONDS))
-            heartbeat, has_heard = answer or await read_heartbeat(self._store), answer is not None
-            unchanged_poll_count = unchanged_poll_count + 1 if heartbeat == previous and not has_heard else 0
+            previous, had_received_heartbeat = heartbeat, has_received_heartbeat
+            answer, _ = await asyncio.gather(
+                self._ask_leader(leader_id, had_received_heartbeat), asyncio.sleep(POLL_SECONDS)
+            )
+            heartbeat, has_received_heartbeat = answer or await read_heartbeat(self._store), answer is not None
+            unchanged_poll_count = (
+                unchanged_poll_count + 1 if heartbeat == previous and not has_received_heartbeat else 0
+            )
             # The first read after an answer may show commits from before the leader's end.
-            if heartbeat != previous and not had_heard:
+            if heartbeat != previous and not had_received_heartbeat:
                 self._contact_time = time.monotonic()
             position = heartbeat.position
-            if has_heard or (position != previous.position and position.leader_id == leader_id):
+            if has_received_heartbeat or (position != previous.position and position.leader_id == leader_id):
                 on_running_leader()
                 if (
                     position != self.log.position
@@ -70,9 +74,9 @@ class Standby:
                     await self._read_log(position)
         return heartbeat.position
 
-    async def _ask_leader(self, leader_id: bytes, has_heard: bool) -> Heartbeat | None:
+    async def _ask_leader(self, leader_id: bytes, has_received_heartbeat: bool) -> Heartbeat | None:
         try:
-            commit_number = await self._call_leader(leader_id, has_heard)
+            commit_number = await self._call_leader(leader_id, has_received_heartbeat)
         except UnavailableError:
             return None
         self._contact_time = time.monotonic()
@@ -83,8 +87,8 @@ class Standby:
 
         For one that does not, the time counts too, so that it overlaps etcd's election after the loss of a machine.
         """
-        is_silent = time.monotonic() >= self._contact_time + TAKEOVER_SECONDS
-        return unchanged_poll_count * POLL_SECONDS >= (PRELOAD_SECONDS if is_silent else TAKEOVER_SECONDS)
+        is_unresponsive = time.monotonic() >= self._contact_time + TAKEOVER_SECONDS
+        return unchanged_poll_count * POLL_SECONDS >= (PRELOAD_SECONDS if is_unresponsive else TAKEOVER_SECONDS)
 
     async def take_over(self, position: Position, leader_id: bytes) -> LoadedState:
         """Become the leader, or raise LeadershipLostError if anything was committed after `position`."""

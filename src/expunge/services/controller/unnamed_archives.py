@@ -6,8 +6,9 @@ from expunge.formats import EPOCH_SHIFT, LedgerHead
 from expunge.recovery.evidence import OldState
 from expunge.recovery.history import get_first_version_limit
 from expunge.services.controller.archive_client import ArchiveClient, is_archive_on_chain
-from expunge.storage.archive_forks import read_erasure_ids
-from expunge.storage.archive_search import (
+from expunge.storage.archive.forks import read_erasure_ids
+from expunge.storage.archive.ledger_archive import ArchiveRecord, LedgerArchive
+from expunge.storage.archive.search import (
     NO_LOCATION,
     ArchiveSearch,
     describe_archive,
@@ -16,7 +17,6 @@ from expunge.storage.archive_search import (
     open_fork_index,
     read_fork_heads,
 )
-from expunge.storage.ledger_archive import ArchiveRecord, LedgerArchive
 from expunge.storage.owner import read_cluster_location
 
 

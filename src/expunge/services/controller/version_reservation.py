@@ -9,10 +9,10 @@ Without an archive, two restores of one backup get the same epoch, and only the 
 
 from dataclasses import dataclass
 
-from expunge.control.skipped_attempts import compute_clock_attempt_id
+from expunge.control.state.skipped_attempts import compute_clock_attempt_id
 from expunge.errors import RolledBackError
 from expunge.formats import EPOCH_SHIFT
-from expunge.storage.ledger_archive import LedgerArchive
+from expunge.storage.archive.ledger_archive import LedgerArchive
 
 # The archive may be this many versions behind. An epoch has room for about 110,000 starts.
 RESERVED_VERSION_COUNT = 10_000_000

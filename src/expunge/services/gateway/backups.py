@@ -12,8 +12,8 @@ import msgspec
 from starlette.requests import Request
 from starlette.responses import PlainTextResponse, Response, StreamingResponse
 
-from expunge.catalog import FOUNDING_ENSEMBLE_ID, EnsembleDefinition, get_local_index
-from expunge.control.purge import PIN_TIMEOUT_SECONDS
+from expunge.catalog import DEFAULT_ENSEMBLE_ID, EnsembleDefinition, get_local_index
+from expunge.control.erasure.purge import PIN_TIMEOUT_SECONDS
 from expunge.errors import ExpungeError, InvalidInputError, ObjectUnavailableError
 from expunge.formats import ShardCopy
 from expunge.models.base import Model
@@ -26,9 +26,9 @@ from expunge.services.gateway.shards import MAX_CONCURRENT_PINS, ShardService
 from expunge.services.identity import create_identity
 from expunge.services.object_access import BlockingObjectAccess
 from expunge.services.openapi import Contract
-from expunge.storage.archives import ARCHIVE_CONTENT_TYPE, ArchiveWriter, LedgerCopy
-from expunge.storage.ledger import Ledger
-from expunge.storage.ledger_protocol import create_item
+from expunge.storage.backup_files import ARCHIVE_CONTENT_TYPE, ArchiveWriter, LedgerCopy
+from expunge.storage.ledger.client import Ledger
+from expunge.storage.ledger.protocol import create_item
 from expunge.training.shard_copy import ShardCopier
 
 logger = logging.getLogger(__name__)
@@ -78,8 +78,8 @@ class BackupRoutes:
     async def back_up_shard(self, request: Request) -> Response:
         """Return an archive of a shard's remaining records, clean checkpoints and model."""
         ensemble, shard_index = await fetch_requested_shard(self._context, request)
-        # Release 0.1.0 names no ensemble, and would store this shard as the founding ensemble's and report success.
-        if ensemble.id != FOUNDING_ENSEMBLE_ID and "ensemble" not in request.query_params:
+        # Release 0.1.0 names no ensemble, and would store this shard as the default ensemble's and report success.
+        if ensemble.id != DEFAULT_ENSEMBLE_ID and "ensemble" not in request.query_params:
             raise InvalidInputError(
                 f"a backup must request ?ensemble={ensemble.name}, or it cannot be restored: upgrade the package that"
                 " runs `expunge backup`"

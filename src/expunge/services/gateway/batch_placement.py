@@ -9,12 +9,12 @@ import contextlib
 from collections import defaultdict
 
 from expunge.control.replicas import ReplicaLayout, get_layout, get_placement_group
-from expunge.data.batches import EncodedBatch
+from expunge.data.objects.batches import EncodedBatch
 from expunge.errors import ExpungeError
 from expunge.formats import ByteRange, get_shard_group
 from expunge.protocol import IngestAttempt
-from expunge.storage.objects import ObjectStore
-from expunge.storage.partial_copies import encode_partial_copy, get_partial_copy_key
+from expunge.storage.objects.interface import ObjectStore
+from expunge.storage.objects.partial_copies import encode_partial_copy, get_partial_copy_key
 
 # A node runs the jobs of a third of the shards that it owns, so with fewer ranges a copy saves no call.
 MIN_RANGE_COUNT = 4

@@ -9,9 +9,9 @@ from expunge.protocol import GetCatalog, GetLedgerHead, Reply, Request
 from expunge.services.leader_client import LeaderClient
 from expunge.services.node_ledger import NodeLedger
 from expunge.services.tombstone_follower import TombstoneFollower
-from expunge.storage.ledger import Ledger
-from expunge.storage.ledger_check import find_missing_entry
-from expunge.storage.object_backends import open_object_store
+from expunge.storage.ledger.check import find_missing_entry
+from expunge.storage.ledger.client import Ledger
+from expunge.storage.objects.backends import open_object_store
 from expunge.storage.quorum_view import open_quorum_view
 from expunge.transport.rpc import RpcPool
 
@@ -22,7 +22,7 @@ class GatewayContext:
         # The members, as the leader last reported them.
         self.nodes = list(settings.config.cluster.nodes)
         self.worker_predictor_urls: tuple[str, ...] = ()
-        # The founding ensemble's table. It has the cluster's id types and input, and gives the ledger's shard indexes.
+        # The default ensemble's table. It has the cluster's id types and input, and gives the ledger's shard indexes.
         self.ensemble = settings.config.get_specification().ensemble
         # It may be outdated. The leader refuses an erasure that was routed by one that lacks an ensemble.
         self.catalog = resolve_catalog(None, settings.config)

@@ -11,16 +11,16 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from expunge.api import ClusterStatus, CorrectionCheck, ErasureBody, RecordKey
-from expunge.data.columns import get_validity
-from expunge.data.placement import match_unset_dates
-from expunge.data.records import ID_FIELDS, InvalidRecordError, add_revision_column, get_record_schema
-from expunge.data.retention_dates import (
+from expunge.data.kernels.columns import get_validity
+from expunge.data.records.placement import match_unset_dates
+from expunge.data.records.retention_dates import (
     NO_ORIGINAL_REASON,
     ORIGINAL_COLUMNS,
     UNSET_DATE_REASON,
     find_originals,
     match_undated_corrections,
 )
+from expunge.data.records.schema import ID_FIELDS, InvalidRecordError, add_revision_column, get_record_schema
 from expunge.protocol import GetClusterStatus, GetLedgerHead
 from expunge.services.gateway.context import GatewayContext
 from expunge.services.gateway.erasure_requests import normalize_targets

@@ -10,8 +10,8 @@ from collections.abc import Sequence
 
 from expunge.api import MAX_ERASURE_IDS
 from expunge.config import IdType
-from expunge.data.ids import find_damage, list_converted_spellings
-from expunge.data.spreadsheet_cells import escape_cell
+from expunge.data.records.ids import find_id_error, list_converted_spellings
+from expunge.data.records.spreadsheet_cells import escape_cell
 from expunge.errors import DamagedIdError, ExpungeError
 from expunge.privacy.bodies import DamagedId
 from expunge.services.gateway.context import GatewayContext
@@ -46,9 +46,9 @@ async def find_damaged_ids(user_ids: Sequence[str], context: GatewayContext, pre
     users = await asyncio.to_thread(hash_users, spellings, context, await context.fetch_ensemble())
     counts = (await previews.preview_erasure(users, part_index=0, part_count=1)).matched_records
     stored_counts = {spelling: count for spelling, count in zip(spellings, counts, strict=True) if count}
-    # `find_damage` takes longer than the rest of the search, so it gets only the stored spellings.
+    # `find_id_error` takes longer than the rest of the search, so it gets only the stored spellings.
     is_exact = context.ensemble.user_id_type != "string"
-    return [DamagedId(*item) for item in sorted(stored_counts.items()) if is_exact or find_damage(item[0])]
+    return [DamagedId(*item) for item in sorted(stored_counts.items()) if is_exact or find_id_error(item[0])]
 
 
 class DamagedIdCheck:

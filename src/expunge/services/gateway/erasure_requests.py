@@ -9,14 +9,14 @@ import pyarrow as pa
 from blake3 import blake3
 
 from expunge.api import MAX_ERASURE_IDS, ErasureBody
-from expunge.catalog import FOUNDING_ENSEMBLE_ID, EnsembleDefinition
+from expunge.catalog import DEFAULT_ENSEMBLE_ID, EnsembleDefinition
 from expunge.config import EnsembleConfig, IdType
-from expunge.data.id_columns import find_rounded_ids
-from expunge.data.id_lists import ROUNDED_COLUMN_REASON
-from expunge.data.ids import ROUNDED_INTEGER_REASON, find_rounded_integers, normalize_id
-from expunge.data.keys import derive_key
-from expunge.data.placement import compute_shard_indexes
-from expunge.data.tombstones import compute_tombstones
+from expunge.data.records.id_columns import find_rounded_ids
+from expunge.data.records.id_lists import ROUNDED_COLUMN_REASON
+from expunge.data.records.ids import ROUNDED_INTEGER_REASON, find_rounded_integers, normalize_id
+from expunge.data.records.placement import compute_shard_indexes
+from expunge.data.tombstones.index import compute_tombstones
+from expunge.data.tombstones.keys import derive_key
 from expunge.errors import InvalidInputError
 from expunge.formats import ERASURE_ID_BYTES, TOMBSTONE_BYTES
 from expunge.protocol import ErasureRequest
@@ -74,17 +74,17 @@ def normalize_json_ids(values: Sequence[str | int], id_type: IdType, path_format
 def create_requests(
     group: list[ErasureTargets],
     key: bytes,
-    founding_ensemble: EnsembleConfig,
+    default_ensemble: EnsembleConfig,
     ensembles: Sequence[EnsembleDefinition] = (),
 ) -> list[ErasureRequest]:
     """Return one request for each item. Its id depends only on the set of tombstones, so a retry has the same id."""
     user_ids = [user_id for targets in group for user_id in targets.user_ids]
     record_ids = [record_id for targets in group for record_id in targets.record_ids]
-    tombstones, shard_indexes = compute_tombstones(user_ids, record_ids, key, founding_ensemble)
+    tombstones, shard_indexes = compute_tombstones(user_ids, record_ids, key, default_ensemble)
     routes = {
         item.id: compute_shard_indexes(pa.array(user_ids, pa.large_string()), item.specification.ensemble)
         for item in ensembles
-        if item.id != FOUNDING_ENSEMBLE_ID
+        if item.id != DEFAULT_ENSEMBLE_ID
     }
     id_key = derive_key(key, "erasure id", 32)
     requests, start, now = [], 0, time.monotonic()

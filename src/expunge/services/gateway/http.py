@@ -20,8 +20,8 @@ from starlette.responses import Response, StreamingResponse
 from starlette.routing import Route
 
 from expunge.api import ARROW_CONTENT_TYPE, MAX_ERASURE_IDS, ErrorBody
-from expunge.data.json_limits import check_value_count
-from expunge.data.json_strings import has_repeated_key
+from expunge.data.records.json_limits import check_value_count
+from expunge.data.records.json_strings import has_repeated_key
 from expunge.errors import (
     ExpungeError,
     ForeignNodeError,

@@ -7,13 +7,13 @@ from collections.abc import Awaitable, Callable
 import pyarrow as pa
 
 from expunge.api import IngestResult
-from expunge.catalog import FOUNDING_ENSEMBLE_ID, get_layouts
+from expunge.catalog import DEFAULT_ENSEMBLE_ID, get_layouts
 from expunge.control.ingest import MAX_BATCH_USER_COUNT
-from expunge.data.arrow_records import ArrowBody
-from expunge.data.batches import EncodedBatch, encode_batch
-from expunge.data.json_records import decode_json_bodies, decode_json_records
-from expunge.data.records import concatenate_records
-from expunge.data.retention_dates import KEEP_UNDATED_METADATA
+from expunge.data.objects.batches import EncodedBatch, encode_batch
+from expunge.data.records.arrow_records import ArrowBody
+from expunge.data.records.json_records import decode_json_bodies, decode_json_records
+from expunge.data.records.retention_dates import KEEP_UNDATED_METADATA
+from expunge.data.records.schema import concatenate_records
 from expunge.errors import AttemptClosedError, ExpungeError, UnavailableError
 from expunge.formats import BATCH_GROUP, BatchObject, create_object_key
 from expunge.protocol import CommitBatch, IngestAttempt, OpenIngest
@@ -103,9 +103,7 @@ class Ingestor:
     async def _write_batch(self, table: pa.Table, attempt: IngestAttempt) -> tuple[EncodedBatch, BatchObject | None]:
         context = self._context
         tombstones = await context.tombstones.load_index(attempt.ledger_head)
-        layouts = (
-            get_layouts(attempt.catalog.ensembles) if attempt.catalog else {FOUNDING_ENSEMBLE_ID: context.ensemble}
-        )
+        layouts = get_layouts(attempt.catalog.ensembles) if attempt.catalog else {DEFAULT_ENSEMBLE_ID: context.ensemble}
         batch = await asyncio.to_thread(
             encode_batch,
             table,

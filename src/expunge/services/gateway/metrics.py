@@ -26,13 +26,13 @@ from starlette.responses import Response
 
 from expunge.api import ClusterStatus, Health, StatusErrorBody
 from expunge.config import ProcessSettings
-from expunge.control.health import PROBLEM_SEVERITIES, create_status_error
+from expunge.control.status.health import PROBLEM_SEVERITIES, create_status_error
 from expunge.errors import OverloadedError, UnavailableError
 from expunge.protocol import ACKNOWLEDGMENT_BOUNDS_SECONDS, ClusterActivity, GetActivity, GetClusterStatus
 from expunge.services.gateway.backups import read_backup_time
 from expunge.services.gateway.machine_metrics import MachineMetrics
 from expunge.services.leader_client import LeaderClient
-from expunge.storage.ledger import Ledger
+from expunge.storage.ledger.client import Ledger
 
 # Longer than a takeover, so that a change of leader does not fail a scrape.
 STATUS_TIMEOUT_SECONDS = 4

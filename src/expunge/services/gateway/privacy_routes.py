@@ -18,8 +18,8 @@ from starlette.requests import Request
 from starlette.responses import Response
 
 from expunge import api, protocol
-from expunge.data.arrow_records import encode_arrow_records
-from expunge.data.records import concatenate_records, get_record_schema, select_record_columns
+from expunge.data.records.arrow_records import encode_arrow_records
+from expunge.data.records.schema import concatenate_records, get_record_schema, select_record_columns
 from expunge.errors import InvalidInputError, NotFoundError
 from expunge.formats import ErasureStatus
 from expunge.privacy.bodies import (

@@ -6,7 +6,7 @@ from starlette.responses import Response
 
 from expunge import api, protocol
 from expunge.config import QuorumAction
-from expunge.control.quorum import create_quorum_status
+from expunge.control.quorum.changes import create_quorum_status
 from expunge.services.gateway.context import GatewayContext
 from expunge.services.gateway.http import Endpoint, QueryInteger, create_json_response, decode_query
 from expunge.services.openapi import Contract

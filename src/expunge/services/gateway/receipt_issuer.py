@@ -7,9 +7,9 @@ from datetime import UTC, datetime
 import pyarrow as pa
 
 from expunge import protocol
-from expunge.catalog import FOUNDING_ENSEMBLE_ID, get_ensemble_id, get_layouts, get_local_index
-from expunge.data.placement import compute_shard_indexes
-from expunge.data.tombstones import TombstoneIndex, compute_user_hashes
+from expunge.catalog import DEFAULT_ENSEMBLE_ID, get_ensemble_id, get_layouts, get_local_index
+from expunge.data.records.placement import compute_shard_indexes
+from expunge.data.tombstones.index import TombstoneIndex, compute_user_hashes
 from expunge.errors import NotFoundError, UnavailableError
 from expunge.formats import ErasureDetails, VoterRecord
 from expunge.privacy.bodies import ErasureReceipt, Receipt, SignedReceipt, VersionCheck
@@ -102,7 +102,7 @@ class ReceiptIssuer:
         """
         column = pa.array([user_id], pa.large_string())
         layouts = {
-            FOUNDING_ENSEMBLE_ID: self._context.ensemble,
+            DEFAULT_ENSEMBLE_ID: self._context.ensemble,
             **get_layouts((await self._context.fetch_catalog()).ensembles),
         }
         local_indexes = {key: int(compute_shard_indexes(column, layout)[0]) for key, layout in layouts.items()}

@@ -18,7 +18,7 @@ from expunge import api, formats, protocol
 from expunge.api import create_erasure_info
 from expunge.catalog import get_ensemble_id, get_local_index
 from expunge.config import TrainingSpecification
-from expunge.data.json_records import RecordsBody
+from expunge.data.records.json_records import RecordsBody
 from expunge.errors import NotFoundError, UnavailableError
 from expunge.services.gateway.backups import BackupRoutes
 from expunge.services.gateway.context import GatewayContext

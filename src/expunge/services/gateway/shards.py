@@ -9,8 +9,8 @@ import pyarrow as pa
 from expunge.api import AuditResult
 from expunge.catalog import EnsembleDefinition, get_local_index
 from expunge.config import EnsembleConfig
-from expunge.data.arrow_records import encode_arrow_records
-from expunge.data.records import concatenate_records, get_record_schema
+from expunge.data.records.arrow_records import encode_arrow_records
+from expunge.data.records.schema import concatenate_records, get_record_schema
 from expunge.errors import ExpungeError, UnavailableError
 from expunge.protocol import Pin, PinShard, PollAudit, ReleasePin, RequestAudit, ShardSnapshot
 from expunge.services.gateway.context import GatewayContext

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from starlette.responses import Response
 
 from expunge.api import ClusterStatus
-from expunge.control.health import create_status_error
+from expunge.control.status.health import create_status_error
 from expunge.errors import OverloadedError, UnavailableError
 from expunge.protocol import GetClusterStatus
 from expunge.services.gateway.http import create_json_response

@@ -8,9 +8,9 @@ import numpy as np
 import pyarrow as pa
 
 from expunge.catalog import EnsembleDefinition
-from expunge.data.columns import get_hashes
-from expunge.data.sorted_index import NOT_FOUND, create_sorted_index
-from expunge.data.tombstones import TombstoneIndex, compute_tombstones
+from expunge.data.kernels.columns import get_hashes
+from expunge.data.tombstones.index import TombstoneIndex, compute_tombstones
+from expunge.data.tombstones.sorted_index import NOT_FOUND, create_sorted_index
 from expunge.errors import InvalidInputError, NotFoundError, UnavailableError
 from expunge.formats import ErasureDetails, LedgerErasure
 from expunge.privacy.bodies import UserMatches

@@ -3,7 +3,7 @@
 from collections.abc import Iterable
 
 from expunge.catalog import get_ensemble_id
-from expunge.control.versions import find_voters
+from expunge.control.versions.tracker import find_voters
 from expunge.errors import NotFoundError
 from expunge.formats import EPOCH_SHIFT, VoterRecord
 from expunge.protocol import GetVersionEnsembles, GetVersionHistory

@@ -9,7 +9,7 @@ from starlette.responses import Response
 
 from expunge.api import PredictorList
 from expunge.config import ClusterConfig
-from expunge.data.keys import derive_key, derive_training_keys
+from expunge.data.tombstones.keys import derive_key, derive_training_keys
 from expunge.errors import ForbiddenError, UnavailableError
 from expunge.format_versions import PROTOCOL_VERSION
 from expunge.services.authorization import parse_bearer_token

@@ -5,8 +5,8 @@ from collections.abc import Callable, Collection
 from typing import Protocol
 
 from expunge.config import NodeConfig
-from expunge.control.grantor import LeaseReply, RenewLease
-from expunge.control.quorum import has_majority
+from expunge.control.quorum.changes import has_majority
+from expunge.control.quorum.grantor import LeaseReply, RenewLease
 from expunge.errors import ExpungeError, UnavailableError
 from expunge.storage.quorum_view import QuorumView
 from expunge.transport.rpc import RpcPool

@@ -1,4 +1,4 @@
-"""The grantor process, which drives `control/grantor.py`.
+"""The grantor process, which drives `control/quorum/grantor.py`.
 
 It is a process of its own, so that no disk, no commit and no restart of a controller can delay a lease.
 """
@@ -10,7 +10,7 @@ import math
 from collections.abc import Awaitable
 
 from expunge.config import NodeConfig, ProcessSettings
-from expunge.control.grantor import Grantor, LeaseReply, RenewLease
+from expunge.control.quorum.grantor import Grantor, LeaseReply, RenewLease
 from expunge.errors import ArchiveUnreadableError, ExpungeError, RolledBackError, UnavailableError
 from expunge.protocol import GrantorReport, GrantorUpdate, PollGrantor, Request
 from expunge.services.clock import LEASE_CLOCK, follow_hardware_clock, read_clock

@@ -8,11 +8,11 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any
 
-from expunge.data.sealing import HistoryCipher
+from expunge.data.tombstones.sealing import HistoryCipher
 from expunge.errors import DiskFullError, UnavailableError
 from expunge.format_versions import LEDGER_DATABASE_FORMAT
-from expunge.storage.durability import create_directory, sync_path
-from expunge.storage.ledger_protocol import (
+from expunge.storage.disk.durability import create_directory, sync_path
+from expunge.storage.ledger.protocol import (
     MAX_PAGE_BYTES,
     MAX_PAGE_ITEMS,
     RETAINED_VERSION_COUNT,

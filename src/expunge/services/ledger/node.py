@@ -1,7 +1,7 @@
 """Serves one copy of the ledger, and keeps it merged with its peers' copies.
 
 A node answers only after it has caught up. An empty, damaged or old database has lost writes that it confirmed, and
-any one peer may lack them, so it first merges as many peers as `control/start_rule.py` requires.
+any one peer may lack them, so it first merges as many peers as `control/quorum/start_rule.py` requires.
 """
 
 import asyncio
@@ -16,15 +16,15 @@ from typing import Any, TypeVar
 from msgspec.structs import replace
 
 from expunge.config import NodeConfig, Quorum
-from expunge.control.quorum import LedgerReport, has_majority
-from expunge.control.start_rule import is_disk_current
+from expunge.control.quorum.changes import LedgerReport, has_majority
+from expunge.control.quorum.start_rule import is_disk_current
 from expunge.errors import ExpungeError, InvalidInputError, InvariantError, QuorumChangedError, UnavailableError
 from expunge.protocol import Request
 from expunge.services.ledger.database import DamagedLedgerError, LedgerDatabase, translate_errors
 from expunge.services.ledger.snapshot import SnapshotSource, download_snapshot
 from expunge.services.readiness import Readiness
-from expunge.storage.ledger import LOST_MAJORITY_KEY, MIN_RECOVERY_SECONDS, WATERMARK_KEY
-from expunge.storage.ledger_protocol import (
+from expunge.storage.ledger.client import LOST_MAJORITY_KEY, MIN_RECOVERY_SECONDS, WATERMARK_KEY
+from expunge.storage.ledger.protocol import (
     ChangeCursor,
     ChangePage,
     CopyItems,

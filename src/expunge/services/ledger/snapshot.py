@@ -12,9 +12,9 @@ from pathlib import Path
 
 from expunge.errors import UnavailableError
 from expunge.services.ledger.database import LedgerDatabase
-from expunge.storage.durability import create_disk_error, write_durably
-from expunge.storage.ledger_protocol import MAX_PAGE_BYTES, OpenSnapshot, ReadSnapshot, Snapshot, SnapshotPart
-from expunge.storage.objects import compute_digest
+from expunge.storage.disk.durability import create_disk_error, write_durably
+from expunge.storage.ledger.protocol import MAX_PAGE_BYTES, OpenSnapshot, ReadSnapshot, Snapshot, SnapshotPart
+from expunge.storage.objects.interface import compute_digest
 
 # A smaller database is merged item by item within a second.
 MIN_SNAPSHOT_BYTES = 4 * 1024**2

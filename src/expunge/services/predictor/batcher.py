@@ -10,7 +10,7 @@ from collections.abc import Sequence
 from typing import Any, NamedTuple
 
 from expunge.config import Config
-from expunge.control.lease import Lease
+from expunge.control.quorum.lease import Lease
 from expunge.errors import ExpungeError, NotFoundError, OverloadedError, UnavailableError
 from expunge.services.clock import read_lease_clock
 from expunge.services.predictor.connections import HttpConnection

@@ -14,9 +14,9 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from expunge.catalog import FOUNDING_ENSEMBLE_ID, EnsembleDefinition, get_local_index
+from expunge.catalog import DEFAULT_ENSEMBLE_ID, EnsembleDefinition, get_local_index
 from expunge.config import TrainingSpecification
-from expunge.control.lease import NO_VERSION
+from expunge.control.quorum.lease import NO_VERSION
 from expunge.errors import ExpungeError, UnavailableError, UnreadableModelsError
 from expunge.formats import ClusterIdentity, Voter
 from expunge.models.ensemble import ServedEnsemble, create_ensemble, create_fusion
@@ -25,13 +25,13 @@ from expunge.models.validation import create_probe_input
 from expunge.models.voter_ensemble import VoterEnsemble
 from expunge.models.weights import decode_weights, encode_weights
 from expunge.protocol import VersionUpdate
-from expunge.services.ensemble_models import find_founding_model, load_ensemble_model
+from expunge.services.ensemble_models import find_initial_model, load_ensemble_model
 from expunge.services.predictor.committed_versions import CommittedVersion
 from expunge.services.predictor.model_loader import ModelLoader
 from expunge.services.predictor.sum_loader import SumLoader
 from expunge.services.sums.reducer_client import ReducerClient
 from expunge.services.sums.result_cache import ResultCache
-from expunge.storage.objects import ObjectStore
+from expunge.storage.objects.interface import ObjectStore
 
 logger = logging.getLogger(__name__)
 
@@ -121,7 +121,7 @@ class EnsembleLoader:
         # None until the model is loaded, and after `close`.
         self._loader: ModelLoader | SumLoader | None = None
         self._preparation: asyncio.Task[None] | None = None
-        if definition.id == FOUNDING_ENSEMBLE_ID and find_founding_model(resources.identity) is not None:
+        if definition.id == DEFAULT_ENSEMBLE_ID and find_initial_model(resources.identity) is not None:
             self._loader = self._create_loader()  # The process has compiled its kernels at its start.
         else:
             self._preparation = resources.tasks.create_task(self._prepare_model())

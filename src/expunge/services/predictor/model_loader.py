@@ -19,7 +19,7 @@ from expunge.models.weight_memory import MappedWeights, create_memory_file
 from expunge.models.weights import decode_weights
 from expunge.services.model_reads import ModelReader
 from expunge.services.predictor.weight_sharing import open_shared_file
-from expunge.storage.objects import ObjectStore, compute_digest
+from expunge.storage.objects.interface import ObjectStore, compute_digest
 
 
 class ModelLoader:

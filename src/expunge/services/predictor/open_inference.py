@@ -12,8 +12,8 @@ from msgspec import Meta, Struct
 
 from expunge.api import MAX_PREDICT_INPUTS
 from expunge.catalog import PROMOTED_MODEL_NAME
-from expunge.data.json_limits import check_value_count
-from expunge.data.json_strings import decode_replacing_surrogates
+from expunge.data.records.json_limits import check_value_count
+from expunge.data.records.json_strings import decode_replacing_surrogates
 from expunge.errors import InvalidInputError, NotFoundError
 from expunge.services.predictor.batcher import PredictionBatcher
 from expunge.services.predictor.connections import Body, Handler, HttpConnection

@@ -5,11 +5,11 @@ import logging
 
 import msgspec
 
-from expunge.control.activation import VersionSnapshot
-from expunge.control.deltas import Pages
-from expunge.control.earlier_versions import find_earlier_version
-from expunge.control.lease import Lease
-from expunge.data.checksums import compute_checksum
+from expunge.control.quorum.lease import Lease
+from expunge.control.state.deltas import Pages
+from expunge.control.versions.activation import VersionSnapshot
+from expunge.control.versions.earlier_versions import find_earlier_version
+from expunge.data.objects.checksums import compute_checksum
 from expunge.errors import UnavailableError
 from expunge.formats import (
     EARLIER_VERSIONS_KEY,
@@ -22,7 +22,7 @@ from expunge.formats import (
 from expunge.services.predictor.committed_versions import EMPTY_PAGE
 from expunge.services.predictor.rounds import RoundRunner
 from expunge.services.predictor.versions import VersionLoader
-from expunge.storage.metadata import MetadataReader
+from expunge.storage.metadata.interface import MetadataReader
 
 logger = logging.getLogger(__name__)
 

@@ -10,8 +10,8 @@ import numpy as np
 from msgspec import Meta, Struct
 
 from expunge.api import MAX_PREDICT_INPUTS, MAX_TEXT_BYTES, Prediction
-from expunge.data.json_limits import check_value_count, find_item_separator
-from expunge.data.json_strings import decode_replacing_surrogates
+from expunge.data.records.json_limits import check_value_count, find_item_separator
+from expunge.data.records.json_strings import decode_replacing_surrogates
 from expunge.errors import InvalidInputError
 from expunge.services.predictor.batcher import PredictionBatcher
 from expunge.services.predictor.connections import Body, Handler, HttpConnection

@@ -4,7 +4,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from typing import Any
 
-from expunge.catalog import FOUNDING_ENSEMBLE_NAME
+from expunge.catalog import DEFAULT_ENSEMBLE_NAME
 from expunge.errors import ExpungeError
 from expunge.services.predictor.connections import HttpConnection
 
@@ -17,7 +17,7 @@ class ServedVersion:
     voting_shards: int
     total_shards: int
     threshold: float
-    ensemble_name: str = FOUNDING_ENSEMBLE_NAME
+    ensemble_name: str = DEFAULT_ENSEMBLE_NAME
 
 
 # Returns the HTTP response for one request's scores and labels, or raises ExpungeError.

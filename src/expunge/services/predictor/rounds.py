@@ -6,8 +6,8 @@ import logging
 import math
 from collections.abc import Callable
 
-from expunge.control.grantor import LeaseReply
-from expunge.control.lease import Lease, Round
+from expunge.control.quorum.grantor import LeaseReply
+from expunge.control.quorum.lease import Lease, Round
 from expunge.services.clock import LEASE_CLOCK, read_clock, read_lease_clock
 from expunge.services.grantor.client import GrantorCaller
 from expunge.services.predictor.versions import VersionLoader

@@ -15,7 +15,7 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from expunge.config import Config
-from expunge.control.lease import Lease
+from expunge.control.quorum.lease import Lease
 from expunge.errors import ExpungeError, NoCleanModelError, NotFoundError, UnavailableError
 from expunge.models.ensemble import ServedEnsemble
 from expunge.services.clock import read_lease_clock

@@ -11,7 +11,7 @@ from pathlib import Path
 
 from expunge.catalog import MAX_ENSEMBLE_COUNT, MAX_SHARD_COUNT, Catalog
 from expunge.config import NodeConfig, ProcessSettings, TrainingSpecification
-from expunge.control.lease import Lease
+from expunge.control.quorum.lease import Lease
 from expunge.errors import InvalidInputError
 from expunge.models.ensemble import create_fusion
 from expunge.models.registry import load_model
@@ -33,10 +33,10 @@ from expunge.services.predictor.version_poller import VersionPoller
 from expunge.services.predictor.versions import VersionLoader
 from expunge.services.predictor.weight_sharing import DESCRIPTORS_PER_SHARED_MODEL
 from expunge.services.sums.reducer_client import ReducerClient
-from expunge.storage.metadata import MetadataReader
-from expunge.storage.metadata_backends import open_metadata_store
-from expunge.storage.object_backends import open_object_store
-from expunge.storage.objects import ObjectStore
+from expunge.storage.metadata.backends import open_metadata_store
+from expunge.storage.metadata.interface import MetadataReader
+from expunge.storage.objects.backends import open_object_store
+from expunge.storage.objects.interface import ObjectStore
 from expunge.storage.quorum_view import open_quorum_view
 from expunge.transport.rpc import RpcPool
 from expunge.transport.tls import create_server_context

@@ -9,8 +9,8 @@ import logging
 from collections.abc import Callable, Sequence
 
 from expunge.config import NodeConfig
-from expunge.control.deltas import Pages, apply_page_deltas
-from expunge.control.lease import Lease
+from expunge.control.quorum.lease import Lease
+from expunge.control.state.deltas import Pages, apply_page_deltas
 from expunge.errors import ExpungeError
 from expunge.protocol import PollVersion, ReleasePredictor
 from expunge.services.leader_client import LeaderCaller

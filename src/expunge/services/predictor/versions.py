@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 from expunge.catalog import Catalog, resolve_catalog
 from expunge.config import Config
-from expunge.control.lease import MAX_INACTIVE_VERSION_COUNT, NO_VERSION, Lease
+from expunge.control.quorum.lease import MAX_INACTIVE_VERSION_COUNT, NO_VERSION, Lease
 from expunge.formats import VersionHeader, VoterPage
 from expunge.models.ensemble import ServedEnsemble
 from expunge.protocol import VersionUpdate
@@ -34,7 +34,7 @@ class LoadedEnsemble(NamedTuple):
 class VersionLoader:
     def __init__(self, config: Config, lease: Lease, resources: LoaderResources) -> None:
         # These two are those of the applied version.
-        self.catalog = self._founding_catalog = resolve_catalog(None, config)
+        self.catalog = self._default_catalog = resolve_catalog(None, config)
         self.promoted: LoadedEnsemble | None = None
         self.known_prefetch_number = 0
         # Called when a value of the predictor's polls or rounds may have changed, such as the confirmed version.
@@ -136,7 +136,7 @@ class VersionLoader:
         )
         if not is_skipped:
             self._latest = version
-        catalog = header.catalog or self._founding_catalog
+        catalog = header.catalog or self._default_catalog
         # The promoted ensemble starts first, because acknowledgments wait for it.
         for definition in sorted(catalog.ensembles, key=lambda item: item.id != catalog.promoted_id):
             if definition.id not in self._loaders:
@@ -163,7 +163,7 @@ class VersionLoader:
             loader.release_unused_models()
 
     def _record_load(self, ensemble_id: int, version: CommittedVersion, ensemble: ServedEnsemble) -> None:
-        catalog, previous = version.catalog or self._founding_catalog, self._loaded.get(ensemble_id)
+        catalog, previous = version.catalog or self._default_catalog, self._loaded.get(ensemble_id)
         definition = catalog.find_ensemble(ensemble_id)
         # A closed or replaced loader may still finish a load.
         is_outdated = ensemble_id not in self._loaders or (previous and version.version <= previous.served.version)
@@ -202,7 +202,7 @@ class VersionLoader:
 
     def _close_deleted_ensembles(self) -> None:
         """A later version may have created an ensemble that the applied one lacks, or restored a deleted one."""
-        catalogs = (self.catalog, self._latest.catalog or self._founding_catalog)
+        catalogs = (self.catalog, self._latest.catalog or self._default_catalog)
         for ensemble_id in list(self._loaders):
             if not self._unapplied.get(ensemble_id) and not any(item.find_ensemble(ensemble_id) for item in catalogs):
                 self._loaders.pop(ensemble_id).close()

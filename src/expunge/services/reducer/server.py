@@ -35,7 +35,7 @@ from expunge.services.sums.protocol import (
 from expunge.services.sums.reducer_client import ReducerClient
 from expunge.services.sums.result_cache import ResultCache
 from expunge.services.worker.relay import list_relay_tokens
-from expunge.storage.object_backends import open_object_store
+from expunge.storage.objects.backends import open_object_store
 from expunge.storage.quorum_view import open_quorum_view
 from expunge.transport.rpc import Handler, RpcPool, RpcServer
 

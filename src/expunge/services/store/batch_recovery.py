@@ -11,22 +11,22 @@ from pathlib import Path
 
 import pyarrow as pa
 
-from expunge.catalog import FOUNDING_ENSEMBLE_ID, Catalog, get_ensemble_id, get_layouts, get_local_index
-from expunge.control.state import BatchRecord, encode_shard_indexes
-from expunge.data.batches import decode_listed_ranges, encode_batch, list_ranges, verify_batch
-from expunge.data.records import concatenate_records, select_record_columns
-from expunge.data.sealing import RouteCipher
-from expunge.data.tombstones import TombstoneIndex
+from expunge.catalog import DEFAULT_ENSEMBLE_ID, Catalog, get_ensemble_id, get_layouts, get_local_index
+from expunge.control.state.entities import BatchRecord, encode_shard_indexes
+from expunge.data.objects.batches import decode_listed_ranges, encode_batch, list_ranges, verify_batch
+from expunge.data.records.schema import concatenate_records, select_record_columns
+from expunge.data.tombstones.index import TombstoneIndex
+from expunge.data.tombstones.sealing import RouteCipher
 from expunge.errors import InvariantError, NotFoundError
 from expunge.formats import BATCH_GROUP, Batch, create_object_key
 from expunge.services.store.directory import ObjectDirectory
 from expunge.services.store.references import get_group
-from expunge.storage.bucket import Bucket
-from expunge.storage.durability import create_disk_error
-from expunge.storage.io_classes import IoClass
-from expunge.storage.object_files import get_object_path
-from expunge.storage.object_inventory import RecoverBatches, RecoveredBatches
-from expunge.storage.partial_copies import get_partial_copy_key, split_partial_copy
+from expunge.storage.bucket.objects import Bucket
+from expunge.storage.disk.durability import create_disk_error
+from expunge.storage.objects.files import get_object_path
+from expunge.storage.objects.inventory import RecoverBatches, RecoveredBatches
+from expunge.storage.objects.io_classes import IoClass
+from expunge.storage.objects.partial_copies import get_partial_copy_key, split_partial_copy
 from expunge.transport.frames import MAX_BODY_BYTES
 
 
@@ -85,6 +85,6 @@ class BatchRecovery:
         for shard_index in list_ranges(data[: batch_object.index_size]):
             local_indexes.setdefault(get_ensemble_id(shard_index), []).append(get_local_index(shard_index))
         routes = {ensemble_id: encode_shard_indexes(indexes) for ensemble_id, indexes in local_indexes.items()}
-        shard_indexes = routes.pop(FOUNDING_ENSEMBLE_ID, b"")
+        shard_indexes = routes.pop(DEFAULT_ENSEMBLE_ID, b"")
         sealed_routes = RouteCipher(self.tombstone_key).seal_routes(routes, key)
         return BatchRecord(Batch(0, batch_object), 0, shard_indexes, is_bulk=False, sealed_routes=sealed_routes)

@@ -16,12 +16,12 @@ from expunge.errors import NotFoundError, UnavailableError
 from expunge.services.readiness import Readiness
 from expunge.services.store.late_uploads import LateUploads
 from expunge.services.store.references import References, get_group
-from expunge.storage.bucket import SAFETY_CHECK_INTERVAL_SECONDS, Bucket
-from expunge.storage.durability import sync_path
-from expunge.storage.object_files import KEY_PATTERN
-from expunge.storage.object_inventory import find_last_attempt_id
-from expunge.storage.object_protocol import UploadObject
-from expunge.storage.objects import check_digest
+from expunge.storage.bucket.objects import SAFETY_CHECK_INTERVAL_SECONDS, Bucket
+from expunge.storage.disk.durability import sync_path
+from expunge.storage.objects.files import KEY_PATTERN
+from expunge.storage.objects.interface import check_digest
+from expunge.storage.objects.inventory import find_last_attempt_id
+from expunge.storage.objects.protocol import UploadObject
 
 # Exists in the node directory only while the store is stopped, and only if none of its PUTs had an unknown outcome.
 CLEAN_SHUTDOWN_FILE_NAME = "uploads_finished"

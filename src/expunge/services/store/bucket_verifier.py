@@ -6,9 +6,9 @@ from expunge.errors import UnavailableError
 from expunge.services.store.bucket_directory import BucketDirectory
 from expunge.services.store.references import References, get_group
 from expunge.services.store.repairer import Repairer
-from expunge.storage.object_client import ObjectLostError
-from expunge.storage.objects import ObjectStore
-from expunge.storage.s3 import BucketReadError
+from expunge.storage.objects.client import ObjectLostError
+from expunge.storage.objects.interface import ObjectStore
+from expunge.storage.objects.s3 import BucketReadError
 
 # A lost or unreadable object is read again at this interval, since the operator may put it back.
 RECHECK_INTERVAL_SECONDS = 10

@@ -15,10 +15,10 @@ import msgspec
 
 from expunge.catalog import Catalog, EnsembleDefinition
 from expunge.errors import ExpungeError
-from expunge.storage.durability import replace_file
+from expunge.storage.disk.durability import replace_file
 
 if TYPE_CHECKING:
-    from expunge.storage.bucket import Bucket
+    from expunge.storage.bucket.objects import Bucket
 
 logger = logging.getLogger(__name__)
 

@@ -20,8 +20,8 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from expunge.data.checksums import matches_digest
-from expunge.data.object_kinds import is_copied_batch_key
+from expunge.data.objects.checksums import matches_digest
+from expunge.data.objects.object_kinds import is_copied_batch_key
 from expunge.errors import AttemptClosedError, DiskFullError, InvalidInputError, UnavailableError
 from expunge.formats import BATCH_GROUP, ObjectReference
 from expunge.services.store.buffer_pool import Buffer, BufferPool
@@ -29,10 +29,10 @@ from expunge.services.store.io_scheduler import THREAD_COUNT
 from expunge.services.store.object_disk import ObjectDisk
 from expunge.services.store.options import StoreOptions
 from expunge.services.store.references import References, get_group
-from expunge.storage.durability import Pacing, create_disk_error
-from expunge.storage.io_classes import IoClass
-from expunge.storage.object_files import CorruptCopyError, get_object_path
-from expunge.storage.object_protocol import ObjectGroup, ObjectRange, get_whole_range
+from expunge.storage.disk.durability import Pacing, create_disk_error
+from expunge.storage.objects.files import CorruptCopyError, get_object_path
+from expunge.storage.objects.io_classes import IoClass
+from expunge.storage.objects.protocol import ObjectGroup, ObjectRange, get_whole_range
 
 logger = logging.getLogger(__name__)
 

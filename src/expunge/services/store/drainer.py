@@ -14,8 +14,8 @@ from expunge.formats import ObjectReference
 from expunge.services.store.concurrency import run_for_each
 from expunge.services.store.directory import ObjectDirectory
 from expunge.services.store.references import References, get_group
-from expunge.storage.io_classes import IoClass
-from expunge.storage.object_protocol import ConfirmCopies, create_write_request, get_whole_range
+from expunge.storage.objects.io_classes import IoClass
+from expunge.storage.objects.protocol import ConfirmCopies, create_write_request, get_whole_range
 from expunge.transport.rpc import RpcPool
 
 logger = logging.getLogger(__name__)

@@ -6,8 +6,8 @@ import msgspec
 
 from expunge.errors import ExpungeError, NotFoundError
 from expunge.formats import ClusterIdentity
-from expunge.storage.bucket import Bucket
-from expunge.storage.bucket_owners import IDENTITY_FILE_NAME
+from expunge.storage.bucket.objects import Bucket
+from expunge.storage.bucket.owners import IDENTITY_FILE_NAME
 
 logger = logging.getLogger(__name__)
 

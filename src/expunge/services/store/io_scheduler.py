@@ -20,8 +20,8 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
 
-from expunge.storage.durability import MAX_STEP_BYTES, UNPACED, Pacing, sync_descriptor
-from expunge.storage.io_classes import IoClass
+from expunge.storage.disk.durability import MAX_STEP_BYTES, UNPACED, Pacing, sync_descriptor
+from expunge.storage.objects.io_classes import IoClass
 
 Result = TypeVar("Result")
 

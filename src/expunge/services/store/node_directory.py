@@ -12,8 +12,8 @@ import msgspec
 
 from expunge.errors import ExpungeError
 from expunge.protocol import UnreadData
-from expunge.storage.durability import create_directory, replace_file
-from expunge.storage.object_files import get_objects_directory
+from expunge.storage.disk.durability import create_directory, replace_file
+from expunge.storage.objects.files import get_objects_directory
 
 logger = logging.getLogger(__name__)
 

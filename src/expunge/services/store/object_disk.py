@@ -11,7 +11,7 @@ from pathlib import Path
 
 from expunge.formats import BATCH_GROUP, ObjectReference
 from expunge.services.store.io_scheduler import THREAD_COUNT, IoScheduler
-from expunge.storage.durability import (
+from expunge.storage.disk.durability import (
     MAX_STEP_BYTES,
     SYNC_COST_BYTES,
     UNPACED,
@@ -23,18 +23,18 @@ from expunge.storage.durability import (
     spread_subdirectories,
     sync_path,
 )
-from expunge.storage.file_groups import FileGroups
-from expunge.storage.io_classes import IoClass
-from expunge.storage.object_files import (
+from expunge.storage.disk.file_groups import FileGroups
+from expunge.storage.objects.files import (
     INLINE_READ_BYTES,
     KEY_PATTERN,
     get_object_path,
     read_cached_range,
     read_file_range,
 )
-from expunge.storage.object_patches import apply_patch
-from expunge.storage.object_protocol import ObjectGroup, ObjectPatch, ObjectRange
-from expunge.storage.objects import check_digest
+from expunge.storage.objects.interface import check_digest
+from expunge.storage.objects.io_classes import IoClass
+from expunge.storage.objects.patches import apply_patch
+from expunge.storage.objects.protocol import ObjectGroup, ObjectPatch, ObjectRange
 
 logger = logging.getLogger(__name__)
 

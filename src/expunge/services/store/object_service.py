@@ -8,7 +8,7 @@ from collections import Counter
 from collections.abc import Callable
 from typing import Any
 
-from expunge.data.object_kinds import ObjectKind, get_object_kind
+from expunge.data.objects.object_kinds import ObjectKind, get_object_kind
 from expunge.errors import (
     AttemptClosedError,
     InvalidInputError,
@@ -23,10 +23,11 @@ from expunge.services.readiness import Readiness
 from expunge.services.store.buffer_pool import Buffer
 from expunge.services.store.directory import ObjectDirectory
 from expunge.services.store.options import StoreOptions
-from expunge.storage.io_classes import IoClass
-from expunge.storage.object_client import ObjectLostError
-from expunge.storage.object_inventory import InspectObjects, ObjectInventory, create_inventory
-from expunge.storage.object_protocol import (
+from expunge.storage.objects.client import ObjectLostError
+from expunge.storage.objects.interface import ObjectStore, check_digest
+from expunge.storage.objects.inventory import InspectObjects, ObjectInventory, create_inventory
+from expunge.storage.objects.io_classes import IoClass
+from expunge.storage.objects.protocol import (
     CacheObject,
     ConfirmCopies,
     CopySharedBuffer,
@@ -35,7 +36,6 @@ from expunge.storage.object_protocol import (
     WriteObjects,
     get_whole_range,
 )
-from expunge.storage.objects import ObjectStore, check_digest
 from expunge.transport.rpc import Handler
 
 

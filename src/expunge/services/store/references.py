@@ -8,8 +8,8 @@ import msgspec
 from expunge.errors import AttemptClosedError, InvalidInputError, ObjectUnavailableError
 from expunge.formats import BATCH_GROUP, ObjectReference, parse_object_key
 from expunge.protocol import SweepView
-from expunge.storage.objects import ObjectStore
-from expunge.storage.partial_copies import get_partial_copy_key
+from expunge.storage.objects.interface import ObjectStore
+from expunge.storage.objects.partial_copies import get_partial_copy_key
 from expunge.training.manifests import decode_manifest
 
 

@@ -22,10 +22,10 @@ from expunge.services.store.directory import ObjectDirectory
 from expunge.services.store.options import StoreOptions
 from expunge.services.store.references import GroupReferences, References, get_group
 from expunge.services.store.scrubber import Scrubber
-from expunge.storage.io_classes import IoClass
-from expunge.storage.object_client import ObjectLostError
-from expunge.storage.object_protocol import ConfirmCopies
-from expunge.storage.objects import ObjectStore
+from expunge.storage.objects.client import ObjectLostError
+from expunge.storage.objects.interface import ObjectStore
+from expunge.storage.objects.io_classes import IoClass
+from expunge.storage.objects.protocol import ConfirmCopies
 from expunge.transport.rpc import RpcPool
 
 logger = logging.getLogger(__name__)

@@ -12,8 +12,8 @@ from expunge.services.readiness import Readiness
 from expunge.services.store.catalog_copy import read_deleted_ensembles, read_disk_catalog
 from expunge.services.store.directory import ObjectDirectory
 from expunge.services.store.node_directory import UnreadDataFile
-from expunge.storage.object_files import get_object_path, get_objects_directory
-from expunge.storage.object_protocol import (
+from expunge.storage.objects.files import get_object_path, get_objects_directory
+from expunge.storage.objects.protocol import (
     DeleteObjects,
     DescribeDisk,
     DiskDescription,
@@ -21,7 +21,7 @@ from expunge.storage.object_protocol import (
     ReadUnverifiedObject,
     SaveRestoreAttempt,
 )
-from expunge.storage.restore_files import describe_pending_restore, read_restore_attempt, write_restore_attempt
+from expunge.storage.objects.restore_files import describe_pending_restore, read_restore_attempt, write_restore_attempt
 from expunge.transport.rpc import Handler
 
 

@@ -9,8 +9,8 @@ import psutil
 from expunge.services.store.directory import ObjectDirectory
 from expunge.services.store.options import StoreOptions
 from expunge.services.store.references import References
-from expunge.storage.io_classes import IoClass
-from expunge.storage.object_protocol import get_whole_range
+from expunge.storage.objects.io_classes import IoClass
+from expunge.storage.objects.protocol import get_whole_range
 
 # A smaller file counts as this size, which bounds the rate of operations.
 _MIN_SCRUB_BYTES = 64 * 1024

@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import Any
 
 from expunge.config import ProcessSettings
-from expunge.control.deltas import apply_view_delta
+from expunge.control.state.deltas import apply_view_delta
 from expunge.errors import ForbiddenError, UnavailableError
 from expunge.protocol import PollSweep, Request, SweepView
 from expunge.services.identity import create_identity
@@ -40,12 +40,12 @@ from expunge.services.store.sweeper import Sweeper
 from expunge.services.store.write_behind import WriteBehind
 from expunge.services.sums.protocol import ClusterLayout, GetClusterLayout
 from expunge.services.worker.relay import WorkerRelay, list_relay_tokens
-from expunge.storage.bucket import Bucket
-from expunge.storage.object_backends import open_bucket, open_object_store
-from expunge.storage.object_files import get_objects_directory
-from expunge.storage.object_inventory import RecoverBatches, RecoveredBatches, find_last_attempt_id
-from expunge.storage.object_protocol import ReportCorruptCopy, UploadObject
-from expunge.storage.restore_files import delete_restore_files, write_restore_marker
+from expunge.storage.bucket.objects import Bucket
+from expunge.storage.objects.backends import open_bucket, open_object_store
+from expunge.storage.objects.files import get_objects_directory
+from expunge.storage.objects.inventory import RecoverBatches, RecoveredBatches, find_last_attempt_id
+from expunge.storage.objects.protocol import ReportCorruptCopy, UploadObject
+from expunge.storage.objects.restore_files import delete_restore_files, write_restore_marker
 from expunge.transport.rpc import Handler, RpcPool, RpcServer
 
 logger = logging.getLogger(__name__)
@@ -72,7 +72,7 @@ class Store:
             write_restore_marker(Path(settings.node_directory).parent)
         self._disk_id = load_disk_id(Path(settings.node_directory))
         self._watcher = DirectoryWatcher(settings.node_directory, self._disk_id)
-        self._disk_list = ViewFile(settings.node_directory, "disks.json")  # See `control/membership.py`.
+        self._disk_list = ViewFile(settings.node_directory, "disks.json")  # See `control/nodes/membership.py`.
         self._unread_data_file = UnreadDataFile(settings.node_directory)
         # The previous directories that this process has seen with objects.
         self._seen_directories: set[str] = set()

@@ -9,7 +9,7 @@ exists. The guard therefore keeps an object with records in two cases, in both o
 
 from collections.abc import Iterable
 
-from expunge.data.object_kinds import ObjectKind, get_object_kind
+from expunge.data.objects.object_kinds import ObjectKind, get_object_kind
 from expunge.services.store.references import References
 
 

@@ -16,7 +16,7 @@ from expunge.services.store.concurrency import run_for_each
 from expunge.services.store.directory import ObjectDirectory
 from expunge.services.store.references import GroupReferences, References
 from expunge.services.store.sweep_guard import SweepGuard
-from expunge.storage.objects import ObjectStore
+from expunge.storage.objects.interface import ObjectStore
 
 logger = logging.getLogger(__name__)
 

@@ -6,12 +6,12 @@ import itertools
 import logging
 import time
 
-from expunge.data.object_kinds import ObjectKind, get_object_kind
+from expunge.data.objects.object_kinds import ObjectKind, get_object_kind
 from expunge.errors import ExpungeError
 from expunge.services.store.concurrency import repeat_forever, run_for_each
 from expunge.services.store.directory import BufferedObject, ObjectDirectory
 from expunge.services.store.references import References
-from expunge.storage.io_classes import IoClass
+from expunge.storage.objects.io_classes import IoClass
 
 logger = logging.getLogger(__name__)
 

@@ -4,7 +4,7 @@ import asyncio
 
 from expunge.formats import LedgerHead
 from expunge.services.tombstone_follower import EntryReader
-from expunge.storage.ledger import decode_ancestors
+from expunge.storage.ledger.client import decode_ancestors
 from expunge.training.audit_tombstones import AuditTombstones, list_erased_hashes
 
 

@@ -9,11 +9,11 @@ from typing import NamedTuple
 
 import numpy as np
 
-from expunge.data.binary_diff import find_copies
-from expunge.data.object_kinds import ObjectKind, get_object_kind
-from expunge.data.segments import SegmentReader
+from expunge.data.objects.binary_diff import find_copies
+from expunge.data.objects.object_kinds import ObjectKind, get_object_kind
+from expunge.data.objects.segments import SegmentReader
 from expunge.formats import ObjectReference
-from expunge.storage.object_protocol import ObjectPatch
+from expunge.storage.objects.protocol import ObjectPatch
 from expunge.training.objects import READ_AHEAD_COUNT, Data
 
 # A smaller segment costs less to send than its base costs to read.

@@ -13,7 +13,7 @@ from collections.abc import Iterator
 from concurrent import futures
 from concurrent.futures import ThreadPoolExecutor
 
-from expunge.catalog import FOUNDING_ENSEMBLE_ID, MAX_ENSEMBLE_COUNT, EnsembleDefinition, resolve_catalog
+from expunge.catalog import DEFAULT_ENSEMBLE_ID, MAX_ENSEMBLE_COUNT, EnsembleDefinition, resolve_catalog
 from expunge.config import ProcessSettings
 from expunge.errors import AttemptClosedError, ExpungeError, InvalidInputError, InvariantError, UnavailableError
 from expunge.formats import LedgerHead, ObjectReference
@@ -31,7 +31,7 @@ from expunge.protocol import (
     Request,
     is_worker_name,
 )
-from expunge.services.ensemble_models import find_founding_model, load_ensemble_model, select_preloaded_specification
+from expunge.services.ensemble_models import find_initial_model, load_ensemble_model, select_preloaded_specification
 from expunge.services.identity import create_identity
 from expunge.services.leader_client import LeaderCaller, LeaderClient
 from expunge.services.node_ledger import NodeLedger
@@ -40,11 +40,11 @@ from expunge.services.tombstone_follower import TombstoneFollower
 from expunge.services.trainer.audit_ledger import AuditLedger
 from expunge.services.trainer.segment_patches import SegmentPatcher
 from expunge.services.trainer.watchdog import JobWatchdog, calls_plug_in, is_plug_in
-from expunge.storage.io_classes import IoClass
-from expunge.storage.ledger import Ledger
-from expunge.storage.local_objects import LocalObjects
-from expunge.storage.object_backends import open_object_store
-from expunge.storage.objects import ObjectStore
+from expunge.storage.ledger.client import Ledger
+from expunge.storage.objects.backends import open_object_store
+from expunge.storage.objects.interface import ObjectStore
+from expunge.storage.objects.io_classes import IoClass
+from expunge.storage.objects.local_objects import LocalObjects
 from expunge.storage.quorum_view import open_quorum_view
 from expunge.training.audit_tombstones import AuditTombstones
 from expunge.training.batch_reader import BatchIndexCache
@@ -94,10 +94,10 @@ class Trainer:
         self._audit_ledger = audit_ledger
         self._local_objects = local_objects
         self._id = f"{settings.node.name}/{settings.process_index}/{secrets.token_hex(8)}"
-        self._founding_ensemble = resolve_catalog(None, settings.config).get_ensemble(None)
-        founding_model = find_founding_model(create_identity(settings))
+        self._default_ensemble = resolve_catalog(None, settings.config).get_ensemble(None)
+        initial_model = find_initial_model(create_identity(settings))
         # By ensemble id, oldest first.
-        self._models = {} if founding_model is None else {FOUNDING_ENSEMBLE_ID: founding_model}
+        self._models = {} if initial_model is None else {DEFAULT_ENSEMBLE_ID: initial_model}
         self._model_lock = threading.Lock()
         # The plug-in ensembles that are loaded, and have yet to train a placeholder record.
         self._uncompiled_ids: set[int] = set()
@@ -196,7 +196,7 @@ class Trainer:
 
     async def _run_job(self, job: Job) -> Request[None]:
         loop = asyncio.get_running_loop()
-        ensemble = job.ensemble or self._founding_ensemble
+        ensemble = job.ensemble or self._default_ensemble
 
         @functools.cache
         def load_model() -> Model:
@@ -289,7 +289,7 @@ class Trainer:
                 else:
                     compile_kernels(ensemble.specification)
                 if len(self._models) > MAX_ENSEMBLE_COUNT:
-                    del self._models[next(key for key in self._models if key != FOUNDING_ENSEMBLE_ID)]
+                    del self._models[next(key for key in self._models if key != DEFAULT_ENSEMBLE_ID)]
                 self._models[ensemble.id] = model
             return self._models[ensemble.id]
 

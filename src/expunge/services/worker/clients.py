@@ -8,9 +8,9 @@ from collections import deque
 from collections.abc import Callable, Collection, Sequence
 
 from expunge.config import NodeConfig
-from expunge.control.grantor import LeaseReply, RenewLease
+from expunge.control.quorum.grantor import LeaseReply, RenewLease
 from expunge.control.replicas import get_layout, get_placement_group
-from expunge.data.checksums import matches_digest
+from expunge.data.objects.checksums import matches_digest
 from expunge.errors import DiskFullError, ExpungeError, ObjectUnavailableError, UnauthorizedError, UnavailableError
 from expunge.formats import ByteRange, LedgerHead, ObjectReference
 from expunge.protocol import Reply, Request
@@ -18,8 +18,8 @@ from expunge.services.grantor.client import ROUND_TIMEOUT_SECONDS
 from expunge.services.leader_client import RETRY_DELAY_SECONDS
 from expunge.services.node_ledger import ReadCachedAncestors
 from expunge.services.worker.protocol import GetObjectRange, PutObject, ReadServingKeys, RelayRound
-from expunge.storage.ledger_protocol import LedgerItem
-from expunge.storage.objects import Buffer, compute_digest
+from expunge.storage.ledger.protocol import LedgerItem
+from expunge.storage.objects.interface import Buffer, compute_digest
 from expunge.transport.peer_table import PeerState
 from expunge.transport.quorum import QuorumError, gather_quorum
 from expunge.transport.rpc import RpcPool

@@ -8,7 +8,7 @@ from msgspec import Meta, Struct
 
 from expunge.catalog import EnsembleDefinition
 from expunge.config import Config
-from expunge.control.grantor import LeaseReply, RenewLease
+from expunge.control.quorum.grantor import LeaseReply, RenewLease
 from expunge.errors import InvalidInputError
 from expunge.formats import ByteRange, ClusterIdentity, ObjectReference
 from expunge.protocol import Request

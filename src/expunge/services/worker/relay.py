@@ -24,9 +24,9 @@ from expunge.services.worker.protocol import (
     RelayRound,
     derive_relay_token,
 )
-from expunge.storage.metadata import MetadataStore
-from expunge.storage.metadata_backends import open_metadata_store
-from expunge.storage.objects import ObjectStore, check_digest
+from expunge.storage.metadata.backends import open_metadata_store
+from expunge.storage.metadata.interface import MetadataStore
+from expunge.storage.objects.interface import ObjectStore, check_digest
 from expunge.storage.quorum_view import open_quorum_view
 from expunge.transport.rpc import Handler, RpcPool
 

@@ -4,8 +4,8 @@ import asyncio
 import contextlib
 
 from expunge.config import ProcessSettings
-from expunge.data.keys import RestrictedKey
-from expunge.data.tombstone_runs import TombstoneRun
+from expunge.data.tombstones.keys import RestrictedKey
+from expunge.data.tombstones.runs import TombstoneRun
 from expunge.errors import UnavailableError
 from expunge.protocol import GetLedgerHead, ReportBlockedTrainer
 from expunge.services.authorization import TokenDigests

@@ -2,7 +2,7 @@
 
 import msgspec
 
-from expunge.data.shard_manifest import CheckpointEntry, Partition, Segment, ShardManifest, SliceEntry
+from expunge.data.objects.shard_manifest import CheckpointEntry, Partition, Segment, ShardManifest, SliceEntry
 from expunge.format_versions import MANIFEST_FORMAT
 from expunge.formats import ByteRange, Message, ObjectReference
 from expunge.training.objects import Data

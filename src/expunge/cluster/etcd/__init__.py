@@ -1,0 +1,1 @@
+"""Managed etcd: a member, its start checks and its registration."""

@@ -1,0 +1,280 @@
+"""A supervisor's copy of the quorum record, which it exchanges with the other supervisors.
+
+The metadata store orders the changes, but it cannot tell a node where to find it, or answer before enough members have
+started. So every node keeps the record on its disk, and `select_newest_quorum` picks the one that wins.
+
+After a rollback, a node that was absent may have a later generation of the abandoned history. The members have raised
+`Quorum.history_number` by then, so that node adopts their record, and discards what it has derived from its own.
+"""
+
+import asyncio
+import itertools
+import logging
+import random
+import time
+from collections.abc import Collection, Iterable
+from contextlib import suppress
+
+import msgspec
+from msgspec.structs import replace
+
+from expunge.cluster.deployment import Deployment, write_quorum_file
+from expunge.config import FIRST_QUORUM_GENERATION, NodeConfig, Quorum
+from expunge.control.quorum.changes import compute_majority_size
+from expunge.errors import ExpungeError, ForbiddenError, InvalidInputError, UnavailableError
+from expunge.storage.disk.durability import create_disk_error, sync_path
+from expunge.storage.metadata.interface import MetadataStore
+from expunge.storage.quorum_view import QUORUM_KEY, DeclareDiskCurrent, ExchangeQuorum, JoinRestoredCluster
+from expunge.transport.rpc import RpcPool
+
+logger = logging.getLogger(__name__)
+
+PEER_TIMEOUT_SECONDS = 1.0
+EXCHANGE_INTERVAL_SECONDS = 1.0
+BOOTSTRAP_INTERVAL_SECONDS = 0.2
+WARNING_ROUND_COUNT = 75
+RETRY_DELAY_SECONDS = 0.1
+# For at most this long after the start of its etcd member, a node asks the metadata store before it trusts a peer.
+START_COMMIT_TIMEOUT_SECONDS = 5.0
+START_COUNTERS_FILE_NAME = "start-counters.json"
+
+
+class QuorumSynchronizer:
+    def __init__(self, deployment: Deployment) -> None:
+        self.quorum = deployment.read_quorum()
+        # Set after `quorum` has changed.
+        self.has_changed = asyncio.Event()
+        # How often `quorum` has proved to be from an abandoned history. A process cannot follow such a change.
+        self.abandoned_record_count = 0
+        self.is_disk_declared_current = False
+        self.pool = RpcPool(deployment.secrets.internal_token, deployment.config.cluster.tls)
+        self._deployment = deployment
+        self._file_lock = asyncio.Lock()
+        self._start_commit_deadline = 0.0
+
+    async def adopt_quorum(self, quorum: Quorum, ignores_rank: bool = False) -> None:
+        """Store `quorum` if it is newer, or with `ignores_rank`. It is durable before any process acts on it."""
+        deployment = self._deployment
+        if deployment.node_name is None and not set(quorum.members) <= set(deployment.config.cluster.nodes):
+            # A copy of this data directory has the same secrets, and has stored this cluster's addresses.
+            raise ForbiddenError(f"the members {quorum.members} are not nodes of this cluster of `expunge up`")
+        async with self._file_lock:
+            if quorum.get_rank() <= self.quorum.get_rank() and not ignores_rank:
+                return
+            is_changed = self._has_other_content(quorum)
+            is_abandoned = is_changed and (ignores_rank or quorum.generation <= self.quorum.generation)
+            try:
+                await self._write_file(quorum, self.is_disk_declared_current, resets_etcd_member=is_abandoned)
+            except UnavailableError as error:
+                if is_changed:
+                    raise
+                # A starting peer needs this node's answer, also while its disk is full.
+                logger.warning("cannot store history_number=%d: %s", quorum.history_number, error)
+            if is_abandoned:
+                logger.warning("this disk's quorum is from a history that the cluster has abandoned in a rollback")
+                self.abandoned_record_count += 1
+            if quorum.members != self.quorum.members:
+                logger.info("the quorum's members are %s", ", ".join(node.name for node in quorum.members))
+            self.quorum = quorum
+            self.has_changed.set()
+
+    async def commit_start(self, store: MetadataStore) -> None:
+        """Raise the history number to the current time, once `store` answers. The record must be current."""
+        history_number = time.time_ns() // 1_000_000
+        self._start_commit_deadline = time.monotonic() + START_COMMIT_TIMEOUT_SECONDS
+        try:
+            while True:
+                with suppress(UnavailableError):
+                    if quorum := await self._commit_history_number(store, history_number):
+                        return await self.adopt_quorum(quorum)
+                await asyncio.sleep(RETRY_DELAY_SECONDS)
+        finally:
+            self._start_commit_deadline = 0.0
+
+    async def _commit_history_number(self, store: MetadataStore, history_number: int) -> Quorum | None:
+        """Return the newest record, with at least `history_number`, or None after a concurrent commit."""
+        (data,) = await store.read([QUORUM_KEY])
+        stored_records = [msgspec.json.decode(data, type=Quorum)] if data else []
+        quorum = max([*stored_records, self.quorum], key=Quorum.get_rank)
+        if quorum.history_number >= history_number:
+            return quorum
+        quorum = replace(quorum, history_number=history_number)
+        is_committed = await store.compare_and_write({QUORUM_KEY: data}, {QUORUM_KEY: msgspec.json.encode(quorum)})
+        return quorum if is_committed else None
+
+    def _has_other_content(self, quorum: Quorum) -> bool:
+        return replace(quorum, history_number=self.quorum.history_number) != self.quorum
+
+    async def _adopt_peer_quorum(self, quorum: Quorum) -> None:
+        """The etcd member may have started a new history, which `commit_start` is about to rank above `quorum`."""
+        while (
+            time.monotonic() < self._start_commit_deadline
+            and quorum.get_rank() > self.quorum.get_rank()
+            and self._has_other_content(quorum)
+        ):
+            await asyncio.sleep(RETRY_DELAY_SECONDS)
+        await self.adopt_quorum(quorum)
+
+    async def receive_quorum(self, quorum: Quorum) -> None:
+        """Adopt a caller's record. The caller may be a copy of this cluster at other addresses, with its secrets."""
+        known_nodes = {*self.quorum.list_nodes(), *self._deployment.config.cluster.nodes}
+        if quorum.get_rank() > self.quorum.get_rank() and known_nodes.isdisjoint(quorum.members):
+            raise ForbiddenError(f"none of the members {quorum.members} is in this node's quorum or configuration")
+        await self._adopt_peer_quorum(select_newest_quorum(self.quorum, [quorum]))
+
+    async def join_restored_cluster(self, request: JoinRestoredCluster) -> None:
+        """Adopt the record of a restore if `nodes` lists all of its members, and not all of this node's."""
+        nodes = set(self._deployment.config.cluster.nodes)
+        is_replacement = nodes.issuperset(request.quorum.members) and not nodes.issuperset(self.quorum.members)
+        is_disjoint = set(request.quorum.list_nodes()).isdisjoint(self.quorum.list_nodes())
+        if is_replacement and is_disjoint and self._deployment.is_restoring:
+            # A majority of the old members raises its own history number when it starts for the restore.
+            await self.adopt_quorum(request.quorum, ignores_rank=True)
+
+    def _is_majority_configured(self, quorum: Quorum) -> bool:
+        configured_members = set(quorum.members) & set(self._deployment.config.cluster.nodes)
+        return len(configured_members) >= compute_majority_size(len(quorum.members))
+
+    async def declare_disk_current(self, request: DeclareDiskCurrent) -> None:
+        async with self._file_lock:
+            await self._write_file(self.quorum, is_trusted=True)
+            self.is_disk_declared_current = True
+        logger.warning("`expunge quorum resume` has declared this disk current")
+
+    async def exchange_quorum(self, nodes: Iterable[NodeConfig]) -> dict[NodeConfig, Quorum]:
+        """Return the record of each of `nodes` that answers, after adopting the newest."""
+        records = await fetch_quorum_records(self.pool, self.quorum, nodes)
+        candidates = [record for sender, record in records.items() if not self._may_be_rehearsal(sender, record)]
+        await self._adopt_peer_quorum(select_newest_quorum(self.quorum, candidates))
+        return records
+
+    def _may_be_rehearsal(self, sender: NodeConfig, record: Quorum) -> bool:
+        """Return whether only the address of `sender`, which may have left the cluster, links `record` to this node."""
+        # A restore waits for every configured node, and the only survivor's record may name none of them.
+        if self._deployment.is_restoring or (record.founding_members and self.quorum.is_bootstrapped()):
+            return False
+        is_unrelated = {sender, *record.list_nodes()}.isdisjoint(self.quorum.list_nodes())
+        return is_unrelated and not self._is_majority_configured(record)
+
+    async def exchange_with_non_members(self) -> None:
+        """Every member may have a record of the same abandoned history. A configured address may also run a copy."""
+        nodes = set(self._deployment.config.cluster.nodes) - set(self.quorum.list_nodes())
+        records = await fetch_quorum_records(self.pool, self.quorum, nodes)
+        await self._adopt_peer_quorum(_select_overlapping_quorum(self.quorum, records.values()))
+
+    async def follow_peers(self) -> None:
+        """Run until cancelled. The leader sends each change to every node, so this serves a node that missed one."""
+        round_count = 0
+        while True:
+            round_count += 1
+            try:
+                if self.quorum.is_bootstrapped():
+                    await self._exchange_with_one_member()
+                elif (names := await self._try_bootstrap()) and round_count % WARNING_ROUND_COUNT == 0:
+                    refusal = self.pool.find_refusal(self.quorum.members, "supervisor")
+                    reason = f": {refusal}" if refusal else " to start with the same secrets, nodes and quorum_size"
+                    logger.warning("waiting for %s%s", names, reason)
+            except ExpungeError as error:
+                logger.error("cannot store the quorum: %s", error)
+            await asyncio.sleep(
+                EXCHANGE_INTERVAL_SECONDS if self.quorum.is_bootstrapped() else BOOTSTRAP_INTERVAL_SECONDS
+            )
+
+    async def _exchange_with_one_member(self) -> None:
+        peers = [node for node in self.quorum.members if node.name != self._deployment.node_name]
+        for peer in random.sample(peers, len(peers)):
+            if await self.exchange_quorum([peer]):
+                return
+        # Every member that this node knows may have been replaced while it was down.
+        await self.exchange_quorum(self._deployment.config.cluster.nodes)
+
+    async def _try_bootstrap(self) -> list[str]:
+        """Found the quorum if no node knows one and all its members propose the same. Return those that do not."""
+        proposal = self.quorum
+        records = await self.exchange_quorum(self._deployment.config.cluster.nodes)
+        missing_names = [node.name for node in proposal.members if records.get(node) != proposal]
+        if self._deployment.is_restoring:
+            # The only disk that survived, and that knows the real members, may be that of any node.
+            absent_nodes = set(self._deployment.config.cluster.nodes) - {*records, *proposal.members}
+            missing_names += sorted(node.name for node in absent_nodes)
+        if not missing_names and not self.quorum.is_bootstrapped():
+            # No member knows another record, so one that `exchange_quorum` has ignored may be this cluster's.
+            newest = select_newest_quorum(proposal, records.values())
+            await self.adopt_quorum(
+                newest if newest.is_bootstrapped() else Quorum(FIRST_QUORUM_GENERATION, proposal.members)
+            )
+        return missing_names
+
+    async def _write_file(self, quorum: Quorum, is_trusted: bool, resets_etcd_member: bool = False) -> None:
+        try:
+            if resets_etcd_member:
+                await asyncio.to_thread(self._delete_start_counters)
+            await asyncio.to_thread(write_quorum_file, self._deployment, quorum, is_trusted)
+        except OSError as error:
+            raise create_disk_error(error) from error
+
+    def _delete_start_counters(self) -> None:
+        """Without them, the etcd member counts as empty, and rejoins instead of using its Raft log."""
+        directory = self._deployment.data_directory / str(self._deployment.node_name) / "etcd"
+        with suppress(FileNotFoundError):
+            (directory / START_COUNTERS_FILE_NAME).unlink()
+            sync_path(str(directory))
+
+
+def select_newest_quorum(quorum: Quorum, records: Collection[Quorum]) -> Quorum:
+    """Return the newest of `quorum` and `records`. A record that shares no node with it must descend from it.
+
+    A copy of the cluster at other addresses has its secrets, and a higher history number if it has started later.
+    """
+    newest = _select_overlapping_quorum(quorum, records)
+    return max([newest, *(record for record in records if _may_descend_from(record, newest))], key=Quorum.get_rank)
+
+
+def _may_descend_from(record: Quorum, quorum: Quorum) -> bool:
+    founding_members = set(record.founding_members)
+    return record.generation > quorum.generation and (
+        not (founding_members and quorum.is_bootstrapped())
+        or founding_members == set(quorum.founding_members)
+        or not founding_members.isdisjoint(quorum.list_nodes())
+    )
+
+
+def _select_overlapping_quorum(quorum: Quorum, records: Iterable[Quorum]) -> Quorum:
+    nodes = set(quorum.list_nodes())
+    return max([quorum, *(record for record in records if nodes & set(record.list_nodes()))], key=Quorum.get_rank)
+
+
+async def fetch_quorum_records(pool: RpcPool, quorum: Quorum, nodes: Iterable[NodeConfig]) -> dict[NodeConfig, Quorum]:
+    """Send `quorum` to the supervisors of `nodes`, and return the record of each that answers."""
+    reports = await pool.call_nodes(nodes, "supervisor", ExchangeQuorum(quorum), PEER_TIMEOUT_SECONDS)
+    return {node: report.quorum for node, report in reports.items()}
+
+
+async def fetch_current_quorum(deployment: Deployment) -> Quorum:
+    """Return the newest record of any running node, for a command that runs beside them."""
+    quorum = deployment.read_quorum()
+    async with RpcPool(deployment.secrets.internal_token, deployment.config.cluster.tls) as pool:
+        nodes = {*deployment.config.cluster.nodes, *quorum.members}
+        records = await fetch_quorum_records(pool, quorum, nodes)
+    _check_single_cluster(records)
+    return select_newest_quorum(quorum, records.values())
+
+
+def _check_single_cluster(records: dict[NodeConfig, Quorum]) -> None:
+    """Refuse two unrelated quorums with a running majority each. A command reads the ledger of only one."""
+    names_by_members: dict[frozenset[NodeConfig], list[str]] = {}
+    for node, record in records.items():
+        if record.is_bootstrapped() and node in record.members:
+            names_by_members.setdefault(frozenset(record.members), []).append(node.name)
+    majorities = {
+        members: sorted(names)
+        for members, names in names_by_members.items()
+        if len(names) >= compute_majority_size(len(members))
+    }
+    for first, second in itertools.combinations(majorities, 2):
+        if first.isdisjoint(second):
+            raise InvalidInputError(
+                f"{majorities[first]} and {majorities[second]} are the quorums of two clusters, whose erasures may"
+                " differ. Stop a rehearsal. Stop and empty replacements that have never held records or erasures."
+                " Otherwise put the current cluster first in `nodes`, and run only one old member for each merge"
+            )

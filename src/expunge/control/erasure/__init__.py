@@ -1,0 +1,1 @@
+"""The progress of erasures, from admission to purge."""

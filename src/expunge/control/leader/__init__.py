@@ -1,0 +1,1 @@
+"""One leader's term: admission, commits, polls and history."""

@@ -1,0 +1,273 @@
+"""Gives erasures their sequence: one ledger entry and one commit for all the submissions that are waiting.
+
+One group of submissions is in progress at a time, and passes these steps in order:
+1. Its ids are looked up among the unfinished erasures and the ledger's finished ones, so a repeat joins the original.
+2. Its new erasures are appended to the ledger as one entry (I4).
+3. An iteration admits the entry to the machine, and commits.
+4. Only now may the next entry name this one as its parent. The submissions are answered once a majority of the
+   grantors has that commit, and so the countdown of their deadline (P6).
+
+A new retention cutoff joins the next entry. If no submission is waiting, it gets a group without any.
+"""
+
+import itertools
+from collections import deque
+from collections.abc import Iterable
+from dataclasses import dataclass
+
+from expunge.catalog import DEFAULT_ENSEMBLE_ID, Routes
+from expunge.control.erasure.tracker import MAX_INDIVIDUAL_ID_COUNT
+from expunge.control.events import AppendEntry, Caller, Command, FinishedErasuresRead, ReadFinishedErasures, SendReply
+from expunge.control.machine import ControlMachine
+from expunge.control.state.entities import Erasure
+from expunge.errors import CatalogChangedError, OverloadedError
+from expunge.format_versions import LEDGER_ENTRY_FORMAT
+from expunge.formats import TOMBSTONE_BYTES, ErasureStatus, LedgerEntry, LedgerErasure, LedgerHead
+from expunge.protocol import SubmitErasures
+
+MAX_ENTRY_TOMBSTONES = 200_000
+MAX_ENTRY_ERASURES = 4000
+MAX_QUEUED_TOMBSTONES = 2_000_000
+MAX_UNFINISHED_ERASURES = 500_000
+
+
+@dataclass(slots=True)
+class _Lookup:
+    """A search for ids among the ledger's finished erasures."""
+
+    # The machine's `evicted_count` at the start. Once that changes, the result may lack an erasure that was
+    # unfinished then and has left the machine since.
+    evicted_count: int
+    # None until the ledger has answered.
+    statuses: dict[str, ErasureStatus] | None = None
+
+
+@dataclass(frozen=True, slots=True)
+class _Submission:
+    caller: Caller
+    erasures: list[LedgerErasure]
+    tombstone_count: int
+    # Starts on arrival, so that it overlaps the admission of earlier groups.
+    lookup: _Lookup
+    # By erasure id. The ledger never gets them.
+    routes: dict[str, Routes]
+
+
+@dataclass(slots=True)
+class _Group:
+    submissions: list[_Submission]
+    # By id, the repeats of unfinished erasures and, after step 3, the new erasures.
+    tracked_erasures: dict[str, Erasure]
+    # By id, the statuses for the replies. Before step 3, only those of finished erasures.
+    statuses: dict[str, ErasureStatus]
+    # Set while the outdated lookups of the submissions are repeated.
+    repeated_lookup: _Lookup | None = None
+    # Both stay None if every erasure is a repeat.
+    entry: LedgerEntry | None = None
+    entry_head: LedgerHead | None = None
+    is_ready_for_iteration: bool = False
+    is_committing: bool = False
+
+
+class ErasureAdmission:
+    """Appends its commands to `commands`."""
+
+    def __init__(self, machine: ControlMachine, key_fingerprint: bytes, commands: list[Command]) -> None:
+        self._machine = machine
+        self._key_fingerprint = key_fingerprint
+        self._commands = commands
+        self._commit_number = machine.leader_term
+        self._queue: deque[_Submission] = deque()
+        self._group: _Group | None = None
+        # The groups in step 4, each with the commit that it waits for.
+        self._admitted_groups: deque[tuple[int, _Group]] = deque()
+        self._queued_tombstone_count = 0
+        self._has_new_submission = False
+        self._lookup_ids = itertools.count()
+        self._open_lookups: dict[int, _Lookup] = {}
+        # New erasures in this term. A repeated request does not count.
+        self.admitted_count = 0
+
+    @property
+    def needs_iteration(self) -> bool:
+        return self._has_new_submission or (self._group is not None and self._group.is_ready_for_iteration)
+
+    def list_callers(self) -> list[Caller]:
+        """Return the callers that have no reply yet."""
+        groups = [*(group for _, group in self._admitted_groups), *filter(None, [self._group])]
+        submissions = itertools.chain(*(group.submissions for group in groups), self._queue)
+        return [submission.caller for submission in submissions]
+
+    def submit_erasures(self, request: SubmitErasures, caller: Caller, unix_time: float) -> None:
+        """Queue `request`, or raise ExpungeError. P1 allows a refusal only here, before anything is durable."""
+        if self._machine.shards.by_ensemble.keys() - {DEFAULT_ENSEMBLE_ID, *request.routed_ensemble_ids}:
+            raise CatalogChangedError(f"an ensemble is missing from {request.routed_ensemble_ids=}")
+        tombstone_count = sum(len(erasure.tombstones) for erasure in request.erasures) // TOMBSTONE_BYTES
+        if self._queued_tombstone_count + tombstone_count > MAX_QUEUED_TOMBSTONES:
+            raise OverloadedError(f"{self._queued_tombstone_count} ids are waiting for the ledger")
+        if len(self._machine.erasures.unfinished) >= MAX_UNFINISHED_ERASURES:
+            raise OverloadedError(f"{MAX_UNFINISHED_ERASURES} erasures are not yet purged; see `expunge status`")
+        deadline_seconds = float(self._machine.config.erasure.deadline_seconds)
+        erasures = [
+            LedgerErasure(
+                erasure.id,
+                unix_time - erasure.waited_seconds,
+                erasure.tombstones,
+                erasure.shard_indexes,
+                deadline_seconds,
+                erasure.requested_at,
+            )
+            for erasure in request.erasures
+        ]
+        routes = {item.id: item.routes for item in request.erasures if item.routes}
+        self._queue.append(_Submission(caller, erasures, tombstone_count, self._start_lookup(erasures), routes))
+        self._queued_tombstone_count += tombstone_count
+        self._has_new_submission = self._are_erasures_individual()
+
+    def announce_fences(self) -> None:
+        """In an iteration, tell the predictors which shards the individual erasures in steps 1 and 2 will drop."""
+        self._has_new_submission = False
+        submissions: list[_Submission] = []
+        if self._are_erasures_individual():
+            submissions += self._queue
+            submissions += self._group.submissions if self._group and not self._group.is_committing else ()
+        table, sequence = self._machine.shards, self._machine.header.ledger_head.sequence + 1
+        self._machine.publisher.announce_fences(
+            shard
+            for submission in submissions
+            for erasure in submission.erasures
+            for shard in table.select_shards(erasure.shard_indexes, submission.routes.get(erasure.id, {}), sequence)
+        )
+
+    def _are_erasures_individual(self) -> bool:
+        recent_id_count = self._machine.erasures.count_recent_ids(self._machine.now)
+        return self._queued_tombstone_count + recent_id_count <= MAX_INDIVIDUAL_ID_COUNT
+
+    def handle_lookup(self, event: FinishedErasuresRead) -> None:
+        lookup = self._open_lookups.pop(event.lookup_id)
+        lookup.statuses = {erasure_id: details.status for erasure_id, details in event.erasures.items()}
+        if self._group is None:
+            self._start_group()
+        elif lookup is self._group.repeated_lookup:
+            self._group.statuses |= lookup.statuses
+            self._append_entry(self._group)
+
+    def handle_append(self, head: LedgerHead) -> None:
+        assert self._group is not None, "only the group in progress appends an entry"
+        self._group.entry_head = head
+        self._group.is_ready_for_iteration = True
+
+    def admit_group(self) -> bool:
+        """Step 3. Return whether the iteration must commit, which it must even for a group of repeats."""
+        group = self._group
+        if group is None or not group.is_ready_for_iteration:
+            return False
+        if group.entry is not None and group.entry_head is not None:
+            routes = dict(item for submission in group.submissions for item in submission.routes.items())
+            self._machine.admit_entry(group.entry, group.entry_head, routes)
+            self.admitted_count += len(group.entry.erasures)
+            group.tracked_erasures |= self._find_unfinished(group.entry.erasures)
+        group.statuses |= {key: erasure.record.status for key, erasure in group.tracked_erasures.items()}
+        group.is_ready_for_iteration, group.is_committing = False, True
+        return True
+
+    def handle_commit(self, commit_number: int) -> None:
+        self._commit_number = commit_number
+        if self._group is not None and self._group.is_committing:
+            self._machine.grantors.announce_commit()
+            self._admitted_groups.append((commit_number, self._group))
+            self._finish_group()
+        elif self._group is None and self._find_unrecorded_cutoff():
+            self._start_group()
+
+    def answer_admitted_groups(self) -> None:
+        """Step 4."""
+        while self._admitted_groups:
+            if self._admitted_groups[0][0] > self._machine.grantors.get_reported_commit_number():
+                return
+            self._answer_group(self._admitted_groups.popleft()[1])
+
+    def _find_unrecorded_cutoff(self) -> int:
+        return self._machine.retention.find_unrecorded_cutoff(self._machine.unix_time)
+
+    def _find_unfinished(self, erasures: Iterable[LedgerErasure]) -> dict[str, Erasure]:
+        unfinished = self._machine.erasures.unfinished
+        return {erasure.id: unfinished[erasure.id] for erasure in erasures if erasure.id in unfinished}
+
+    def _start_lookup(self, erasures: Iterable[LedgerErasure]) -> _Lookup:
+        tracker, lookup_id = self._machine.erasures, next(self._lookup_ids)
+        lookup = self._open_lookups[lookup_id] = _Lookup(tracker.evicted_count)
+        erasure_ids = [erasure.id for erasure in erasures if erasure.id not in tracker.unfinished]
+        self._commands.append(ReadFinishedErasures(lookup_id, erasure_ids))
+        return lookup
+
+    def _take_submissions(self) -> list[_Submission]:
+        """Remove the submissions for one entry from the queue, up to the first whose lookup has no result."""
+        submissions: list[_Submission] = []
+        tombstone_count = erasure_count = 0
+        while self._queue and self._queue[0].lookup.statuses is not None:
+            if tombstone_count >= MAX_ENTRY_TOMBSTONES or erasure_count >= MAX_ENTRY_ERASURES:
+                break
+            submissions.append(self._queue.popleft())
+            tombstone_count += submissions[-1].tombstone_count
+            erasure_count += len(submissions[-1].erasures)
+        return submissions
+
+    def _start_group(self) -> None:
+        """Step 1.
+
+        A finished erasure reaches the ledger before it leaves the machine. So an id is new if the machine lacks it now,
+        and the ledger lacked it at a time since which no erasure has left the machine, or lacks it later.
+        """
+        if not (submissions := self._take_submissions()) and not self._find_unrecorded_cutoff():
+            return
+        group = self._group = _Group(submissions, tracked_erasures={}, statuses={})
+        outdated_erasures: list[LedgerErasure] = []
+        for submission in submissions:
+            group.tracked_erasures |= self._find_unfinished(submission.erasures)
+            group.statuses |= submission.lookup.statuses or {}
+            if submission.lookup.evicted_count != self._machine.erasures.evicted_count:
+                outdated_erasures += submission.erasures
+        if outdated_erasures:
+            group.repeated_lookup = self._start_lookup(outdated_erasures)
+        else:
+            self._append_entry(group)
+
+    def _append_entry(self, group: _Group) -> None:
+        """Step 2."""
+        new_erasures: dict[str, LedgerErasure] = {}
+        for submission in group.submissions:
+            for erasure in submission.erasures:
+                if erasure.id not in group.tracked_erasures and erasure.id not in group.statuses:
+                    new_erasures.setdefault(erasure.id, erasure)
+        if new_erasures or self._find_unrecorded_cutoff():
+            group.entry = self._create_entry(list(new_erasures.values()))
+            self._commands.append(AppendEntry(group.entry))
+        elif group.tracked_erasures:
+            group.is_ready_for_iteration = True
+        else:
+            # The status of a finished erasure is final, so even a deposed leader may report it.
+            self._answer_group(group)
+            self._finish_group()
+
+    def _create_entry(self, erasures: list[LedgerErasure]) -> LedgerEntry:
+        parent = self._machine.header.ledger_head
+        return LedgerEntry(
+            LEDGER_ENTRY_FORMAT.version,
+            parent.sequence + 1,
+            parent.digest,
+            self._commit_number,
+            self._key_fingerprint,
+            erasures,
+            self._find_unrecorded_cutoff(),
+        )
+
+    def _answer_group(self, group: _Group) -> None:
+        for submission in group.submissions:
+            self._queued_tombstone_count -= submission.tombstone_count
+            statuses = [group.statuses[erasure.id] for erasure in submission.erasures]
+            self._commands.append(SendReply(submission.caller, statuses))
+
+    def _finish_group(self) -> None:
+        self._group = None
+        self._start_group()

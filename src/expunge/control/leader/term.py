@@ -1,0 +1,408 @@
+"""One term of one leader: the order of ledger appends, commits, watermarks and replies. It performs no I/O.
+
+The controller process, the simulation and the planner all drive this class through `events.py`. It works in iterations:
+apply the waiting requests to the machine, commit the changes in one transaction, then release the replies.
+
+Ordering requirements:
+1. An entry is durable in the ledger before the commit that admits it (I4; `admission.py`).
+2. A reply is sent only after the commit of the iteration that computed it, and a poll is answered only from committed
+   state. A caller therefore never sees a state that a new leader would lack (P1).
+3. One commit is in progress at a time, and no request is applied meanwhile.
+4. A commit watermark is written only after its commit has landed, and the machine learns of it only after the ledger
+   has confirmed it. Acknowledgments, sweeps and the replies to ingests and changes of ensembles wait for that, so a
+   rollback of the metadata store cannot undo them unnoticed (I4).
+5. The polls of predictors and grantors change nothing durable, and are answered from the last commit's state even while
+   the next commit is in progress. A linearizable poll is the exception: it is a request like any other.
+6. The ledger archive receives only committed state. Acknowledgments and purges wait for it, so a rollback of every disk
+   cannot undo them unnoticed either (`archive_writer.py`). Fences and retraining do not wait.
+"""
+
+import math
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
+from typing import Any, NamedTuple
+
+from expunge import protocol
+from expunge.control import events
+from expunge.control.events import Caller, ClockReading, Command, Event, LedgerCommand, SendReply
+from expunge.control.leader.admission import ErasureAdmission
+from expunge.control.leader.archive_writer import ArchiveWriter
+from expunge.control.leader.history import HistoryOffloader
+from expunge.control.leader.polls import POLL_TYPES, answer_poll
+from expunge.control.machine import CommitWatermark, ControlMachine
+from expunge.errors import (
+    CatalogChangedError,
+    ExpungeError,
+    InvariantError,
+    NotLeaderError,
+    OverloadedError,
+    UnavailableError,
+)
+
+# Unless every standby hears from it directly, the leader commits at least this often, to show that it is alive.
+HEARTBEAT_SECONDS = 0.25
+# A leader whose commit takes longer may have been deposed, so its callers should look for another.
+MAX_COMMIT_SECONDS = 2
+POLL_SECONDS = 0.5
+MAX_UNANSWERED_REQUESTS = 20_000
+# A reply that shows a version waits this long at most until a predictor serves that version.
+MAX_ACTIVATION_WAIT_SECONDS = 1
+# A leader whose ledger command has failed for this long steps down, since a standby may still reach the ledger.
+LEDGER_TIMEOUT_SECONDS = 5
+RETRY_DELAY_SECONDS = 0.05
+# A leader without an event for this long was stalled. It reads the requests of that time within as long again.
+STALL_SECONDS = 1
+CATALOG_REQUEST_TYPES = (protocol.CreateEnsemble, protocol.PromoteEnsemble, protocol.DeleteEnsemble)
+# The type of the event that confirms each type of ledger command.
+_CONFIRMATION_TYPES: dict[type[Command], type[Event]] = {
+    events.AppendEntry: events.EntryAppended,
+    events.WriteWatermark: events.WatermarkWritten,
+    events.ReadFinishedErasures: events.FinishedErasuresRead,
+    events.StoreFinishedErasures: events.FinishedErasuresStored,
+    events.StoreVersionHistory: events.VersionHistoryStored,
+}
+
+
+@dataclass(slots=True)
+class _PendingRequest:
+    caller: Caller
+    apply: Callable[[], Any]
+    # If true, the iteration commits even without changes, which proves that the reply comes from the current leader.
+    is_linearizable: bool = False
+    # A long poll is held after the commit until it has something to report, or until `expiry_time`.
+    poll: protocol.Request[Any] | None = None
+    expiry_time: float = math.inf
+    serving_poll: "_ServingPoll | None" = None
+    # The reply is held until the committed version is served, so that the caller's next prediction reflects it.
+    awaits_activation: bool = False
+    # The reply is held until the ledger knows the commit.
+    awaits_watermark: bool = False
+    result: Any = None
+    # Set on a trainer's poll once it has had nothing to report.
+    idle_trainer_id: str | None = None
+
+
+class _ServingPoll(NamedTuple):
+    request: protocol.PollVersion | protocol.PollGrantor
+    caller: Caller
+    arrival_time: float
+
+
+class _HeldReply(NamedTuple):
+    reply: SendReply
+    version: int
+    expiry_time: float
+
+
+@dataclass(frozen=True, slots=True)
+class _Retry:
+    due_time: float
+    command: LedgerCommand
+
+
+class Leader:
+    def __init__(self, machine: ControlMachine, key_fingerprint: bytes) -> None:
+        self.machine = machine
+        self._commands: list[Command] = []
+        self.admission = ErasureAdmission(machine, key_fingerprint, self._commands)
+        self._history = HistoryOffloader(machine, self._commands)
+        self._archive = ArchiveWriter(machine, self._commands)
+        # A request is in these before its iteration, during the commit, and afterwards if it is a poll.
+        self._queued_requests: list[_PendingRequest] = []
+        self._applied_requests: list[_PendingRequest] = []
+        self._held_polls: list[_PendingRequest] = []
+        self._serving_polls: list[_ServingPoll] = []
+        self._held_replies: deque[_HeldReply] = deque()
+        # Each has the number of the commit whose watermark it awaits.
+        self._unconfirmed_requests: deque[tuple[int, _PendingRequest]] = deque()
+        # Whether a serving poll has arrived since the last Tick, and since the start of the last iteration.
+        self._has_unanswered_poll = self._has_new_report = False
+        self._has_committed = False
+        self._committed_change_number = 0
+        self._commit_number = machine.leader_term
+        # The clocks before the commit in progress was sent, or None between commits.
+        self._commit_start: ClockReading | None = None
+        # When the last commit that has landed was sent.
+        self._last_commit_time = machine.now
+        # When the ledger commands in progress time out, by the type of their confirmation.
+        self._ledger_deadlines: dict[type[Event], float] = {}
+        self._has_new_watermark = False
+        self._retries: deque[_Retry] = deque()
+        self._last_event_time = machine.now
+        self._stall_start_time = self._stall_end_time = -math.inf
+
+    @property
+    def needs_iteration(self) -> bool:
+        """Whether a Tick would find work now, so that the driver should not wait for the periodic one."""
+        if self._commit_start is not None:
+            return self._has_unanswered_poll
+        has_input = bool(self._queued_requests) or self._has_new_watermark or self._has_new_report
+        has_input |= self._archive.needs_iteration
+        return has_input or self.admission.needs_iteration or self._history.needs_iteration
+
+    def get_commit_seconds(self, now: float) -> float:
+        """Return the age of the commit in progress, or 0."""
+        return 0 if self._commit_start is None else now - self._commit_start.monotonic_time
+
+    def handle_event(self, event: Event, clock: ClockReading) -> list[Command]:
+        if clock.monotonic_time > self._last_event_time + STALL_SECONDS:
+            self._stall_start_time, self._stall_end_time = self._last_event_time, clock.monotonic_time
+            self.machine.activation.expect_predictors(clock.monotonic_time)
+        self._last_event_time = clock.monotonic_time
+        self._ledger_deadlines.pop(type(event), None)
+        match event:
+            case events.RequestReceived():
+                self._handle_request(event.request, event.caller, clock)
+            case events.Tick():
+                self._handle_tick(event, clock)
+            case events.Committed():
+                self._handle_commit(event.commit_number, clock)
+            case events.WatermarkWritten():
+                self._handle_watermark(event.commit_number)
+            case events.QueryReceived():
+                query = _PendingRequest(event.caller, event.read_state, event.is_linearizable)
+                query.awaits_activation = event.is_linearizable
+                self._queue_request(query)
+            case events.FinishedErasuresRead():
+                self.admission.handle_lookup(event)
+            case events.EntryAppended():
+                self.admission.handle_append(event.head)
+            case events.FinishedErasuresStored() | events.VersionHistoryStored():
+                self._history.handle_confirmation(event)
+            case events.LedgerCommandFailed():
+                self._handle_ledger_failure(event, clock.monotonic_time)
+            case events.ArchiveUpdated():
+                self._archive.handle_update(event)
+            case events.ArchiveCommandFailed():
+                self._archive.handle_failure(event, clock.monotonic_time)
+        commands = self._commands.copy()
+        self._commands.clear()
+        for command in commands:
+            if confirmation_type := _CONFIRMATION_TYPES.get(type(command)):
+                self._ledger_deadlines.setdefault(confirmation_type, clock.monotonic_time + LEDGER_TIMEOUT_SECONDS)
+        return commands
+
+    def end_term(self) -> list[SendReply]:
+        """Return a refusal for each unanswered request. The driver sends no more events."""
+        requests = self._queued_requests + self._applied_requests + self._held_polls
+        requests += (request for _, request in self._unconfirmed_requests)
+        callers = [request.caller for request in requests] + self.admission.list_callers()
+        callers += [poll.caller for poll in self._serving_polls] + [held.reply.caller for held in self._held_replies]
+        return [SendReply(caller, NotLeaderError("this controller has stopped leading")) for caller in callers]
+
+    # Requests
+
+    def _handle_request(self, request: protocol.Request[Any], caller: Caller, clock: ClockReading) -> None:
+        apply_request = partial(self.machine.handle_request, request)
+        if isinstance(request, POLL_TYPES):
+            expiry_time = clock.monotonic_time + POLL_SECONDS
+            self._queue_request(_PendingRequest(caller, apply_request, poll=request, expiry_time=expiry_time))
+        elif isinstance(request, protocol.PollVersion | protocol.PollGrantor):
+            self._handle_serving_poll(_ServingPoll(request, caller, clock.monotonic_time))
+        elif isinstance(request, protocol.SubmitErasures | protocol.OpenIngest) and self._is_full():
+            # Clients must slow new work down. Other requests get UnavailableError, which LeaderClient retries.
+            self._refuse_request(caller, OverloadedError)
+        elif isinstance(request, protocol.SubmitErasures):
+            try:
+                self.admission.submit_erasures(request, caller, self._estimate_arrival_time(request, clock))
+            except (OverloadedError, CatalogChangedError) as error:
+                self._commands.append(SendReply(caller, error))
+        elif read_state := self._create_query(request):
+            self._queue_request(_PendingRequest(caller, read_state, is_linearizable=True))
+        else:
+            changes_catalog = isinstance(request, CATALOG_REQUEST_TYPES)
+            pending = _PendingRequest(caller, apply_request, awaits_activation=changes_catalog)
+            pending.awaits_watermark = changes_catalog or isinstance(request, protocol.CommitBatch)
+            self._queue_request(pending)
+
+    def _handle_serving_poll(self, poll: _ServingPoll) -> None:
+        self.machine.record_serving_poll(poll.request, poll.arrival_time)
+        self._has_unanswered_poll = self._has_new_report = True
+        if isinstance(poll.request, protocol.PollGrantor) and poll.request.is_linearizable:
+            apply_request = partial(self.machine.handle_request, poll.request)
+            self._queue_request(_PendingRequest(poll.caller, apply_request, is_linearizable=True, serving_poll=poll))
+        else:
+            self._serving_polls.append(poll)
+
+    def _estimate_arrival_time(self, request: protocol.SubmitErasures, clock: ClockReading) -> float:
+        """P6 counts the time in the socket. The gateway's clock may be offset, so it is trusted only within a stall."""
+        if request.sent_at is None or clock.monotonic_time > self._stall_end_time + STALL_SECONDS:
+            return clock.unix_time
+        stalled_at = clock.unix_time - (clock.monotonic_time - self._stall_start_time)
+        return min(max(request.sent_at, stalled_at), clock.unix_time)
+
+    def _create_query(self, request: protocol.Request[Any]) -> Callable[[], object] | None:
+        """Return the function that answers `request` if that only reads the state, or else None."""
+        machine = self.machine
+        match request:
+            case protocol.GetErasures():
+                return partial(machine.erasures.list_statuses, request.ids)
+            case protocol.GetErasureDetails():
+                return partial(machine.erasures.get_details, request.id)
+            case protocol.GetLedgerHead():
+                return lambda: machine.header.ledger_head
+            case protocol.GetCatalog():
+                return lambda: machine.shards.catalog
+            case protocol.GetVersionHistory():
+                return machine.versions.get_history
+        return None
+
+    def _is_full(self) -> bool:
+        return len(self._queued_requests) + len(self._held_polls) >= MAX_UNANSWERED_REQUESTS
+
+    def _queue_request(self, request: _PendingRequest) -> None:
+        if self._is_full():
+            self._refuse_request(request.caller, UnavailableError)
+        else:
+            self._queued_requests.append(request)
+
+    def _refuse_request(self, caller: Caller, error_type: type[ExpungeError]) -> None:
+        error = error_type(f"the leader has {MAX_UNANSWERED_REQUESTS} unanswered requests")
+        self._commands.append(SendReply(caller, error))
+
+    # Iterations
+
+    def _handle_tick(self, tick: events.Tick, clock: ClockReading) -> None:
+        self.machine.archive.is_shared = tick.is_archive_shared
+        self.machine.archive.is_verified = tick.is_archive_verified
+        while self._retries and self._retries[0].due_time <= clock.monotonic_time:
+            self._commands.append(self._retries.popleft().command)
+        if self._has_unanswered_poll or self._commit_start is not None:
+            self._answer_serving_polls(clock.monotonic_time)
+        if self._commit_start is None:
+            is_heartbeat_due = clock.monotonic_time >= self._last_commit_time + HEARTBEAT_SECONDS
+            self._start_iteration(clock, must_commit=is_heartbeat_due and tick.needs_heartbeats)
+
+    def _start_iteration(self, clock: ClockReading, must_commit: bool) -> None:
+        self.machine.start_iteration(clock.monotonic_time, clock.unix_time)
+        self._has_new_watermark = self._has_new_report = self._archive.needs_iteration = False
+        self._applied_requests, self._queued_requests = self._queued_requests, []
+        for request in self._applied_requests:
+            must_commit |= request.is_linearizable
+            try:
+                request.result = request.apply()
+            except InvariantError:
+                raise
+            except ExpungeError as error:
+                request.result = error
+        must_commit |= self.admission.admit_group()
+        self.admission.announce_fences()
+        self._history.forget_stored_history()
+        changes = self.machine.finish_iteration()
+        if changes or must_commit:
+            self._commit_start = clock
+            self._commands.append(events.Commit(changes))
+        else:
+            self._finish_iteration(clock.monotonic_time)
+
+    def _handle_commit(self, commit_number: int, clock: ClockReading) -> None:
+        if self._commit_start is None:
+            raise InvariantError(f"no commit is in progress: {commit_number=}")
+        self._last_commit_time = self._commit_start.monotonic_time
+        self._commit_number, self._commit_start = commit_number, None
+        self._finish_iteration(clock.monotonic_time)
+
+    def _finish_iteration(self, now: float) -> None:
+        """Act on the machine's state, which now equals the committed one."""
+        self.machine.handle_commit(self._commit_number, now)
+        self._committed_change_number = self.machine.header.change_number
+        if any(request.awaits_watermark for request in self._applied_requests):
+            self.machine.required_watermark = CommitWatermark(self._commit_number, self.machine.header.ledger_head)
+        self._write_watermark()
+        self._archive.start_writes(now)
+        self._release_replies(now)
+        self.admission.handle_commit(self._commit_number)
+        self._history.start_write(now)
+        self._has_committed = True
+        self._answer_serving_polls(now)
+
+    def _release_replies(self, now: float) -> None:
+        unconfirmed = self._unconfirmed_requests
+        unconfirmed += ((self._commit_number, item) for item in self._applied_requests if item.awaits_watermark)
+        requests = [request for request in self._applied_requests if not request.awaits_watermark]
+        while unconfirmed and unconfirmed[0][0] <= self.machine.commit_watermark:
+            requests.append(unconfirmed.popleft()[1])
+        for request in requests:
+            if request.serving_poll is not None:
+                self._serving_polls.append(request.serving_poll)
+            elif request.awaits_activation:
+                reply, version = SendReply(request.caller, request.result), self.machine.versions.header.version
+                self._held_replies.append(_HeldReply(reply, version, now + MAX_ACTIVATION_WAIT_SECONDS))
+            elif request.poll is None or isinstance(request.result, ExpungeError):
+                self._commands.append(SendReply(request.caller, request.result))
+            else:
+                self._held_polls.append(request)
+        self._applied_requests = []
+        changed_ids = self.machine.trainers.changed_trainer_ids
+        self._held_polls = [
+            request
+            for request in self._held_polls
+            # Most polls are those of trainers, and few of those change in one iteration.
+            if (request.idle_trainer_id and request.idle_trainer_id not in changed_ids and now < request.expiry_time)
+            or not self._answer_poll(request, now)
+        ]
+        changed_ids.clear()
+
+    def _answer_poll(self, request: _PendingRequest, now: float) -> bool:
+        """Answer the poll if it has expired or has something to report, and return whether it was answered."""
+        assert request.poll is not None
+        is_expired = now >= request.expiry_time
+        try:
+            result = answer_poll(self.machine, request.poll, is_expired, now)
+        except UnavailableError as error:
+            result = error
+        if result is None and not is_expired:
+            request.idle_trainer_id = request.poll.trainer_id if isinstance(request.poll, protocol.PollJobs) else None
+            return False
+        self._commands.append(SendReply(request.caller, result))
+        return True
+
+    # Predictors and grantors
+
+    def _answer_serving_polls(self, now: float) -> None:
+        self._has_unanswered_poll = False
+        # Before its first commit, the machine does not know which of its state is committed.
+        if not self._has_committed or self.get_commit_seconds(now) > MAX_COMMIT_SECONDS:
+            return
+        machine, held_replies = self.machine, self._held_replies
+        machine.advance_serving(now)
+        polls, self._serving_polls = self._serving_polls, []
+        nodes = machine.membership.list_storage_nodes() if polls else []
+        for poll in polls:
+            is_expired = now >= poll.arrival_time + POLL_SECONDS
+            update: protocol.VersionUpdate | protocol.GrantorUpdate | None
+            if isinstance(poll.request, protocol.PollVersion):
+                update = machine.activation.answer_poll(poll.request, nodes, is_expired, now)
+            else:
+                update = machine.grantors.answer_poll(poll.request, poll.arrival_time, is_expired)
+            if update is None:
+                self._serving_polls.append(poll)
+            else:
+                self._commands.append(SendReply(poll.caller, update))
+        self.admission.answer_admitted_groups()
+        while held_replies and (
+            held_replies[0].version <= machine.activation.served_version or now >= held_replies[0].expiry_time
+        ):
+            self._commands.append(held_replies.popleft().reply)
+
+    # The ledger
+
+    def _write_watermark(self) -> None:
+        """One write is in progress at a time. The next covers all the commits that have landed meanwhile."""
+        commit_number, ledger_head = self.machine.required_watermark
+        if events.WatermarkWritten not in self._ledger_deadlines and commit_number > self.machine.commit_watermark:
+            self._commands.append(events.WriteWatermark(commit_number, ledger_head, self._committed_change_number))
+
+    def _handle_watermark(self, commit_number: int) -> None:
+        self.machine.handle_watermark(commit_number)
+        self._has_new_watermark = True
+        self._write_watermark()
+
+    def _handle_ledger_failure(self, event: events.LedgerCommandFailed, now: float) -> None:
+        """Repeat the command unchanged, so that one leader never leaves two entries with one sequence."""
+        if now > self._ledger_deadlines.get(_CONFIRMATION_TYPES[type(event.command)], math.inf):
+            self._commands.append(events.StepDown(f"the ledger is unavailable: {event.message}"))
+        else:
+            self._retries.append(_Retry(now + RETRY_DELAY_SECONDS, event.command))

@@ -1,0 +1,1 @@
+"""The nodes, their disks and their training slots."""

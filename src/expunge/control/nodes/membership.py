@@ -1,0 +1,294 @@
+"""The nodes of a cluster, and what each is responsible for.
+
+| Responsibility       | Nodes                                                                              |
+|----------------------|------------------------------------------------------------------------------------|
+| Holds copies         | The members: each node whose store has joined, until `remove-node`.                |
+| Must sweep           | The members, the draining stores and the previous directories.                     |
+| Serves predictions   | Those with a predictor in `control/versions/acknowledgment.py`, members or not.             |
+| Forms the quorum     | Those of `control/quorum/changes.py`. `remove-node` does not change them.                  |
+
+A *draining* store runs on a removed disk. It hands its copies over and deletes them, and sweeps until it has none.
+A *previous directory* is one that a member has left for another path or disk, so that no store sweeps it. An emptied
+disk is one too, because it cannot be told from an unmounted one.
+
+Each store keeps the *disk list*, which is the members and the previous directories, so that it survives the metadata.
+So does the ledger archive, which then names the disks of a history that every node has lost.
+"""
+
+import hashlib
+import math
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass
+
+import msgspec
+from msgspec import Struct
+from msgspec.structs import replace
+
+from expunge.config import ClusterConfig, NodeConfig
+from expunge.control.state.write_batch import WriteBatch, load_values
+from expunge.errors import ForbiddenError, InvalidInputError, NotFoundError, StateChangedError, UnavailableError
+from expunge.protocol import PollSweep
+
+# The operator has declared a draining store's disk destroyed, so purges wait for it only while it polls.
+DRAINING_TIMEOUT_SECONDS = 5
+# The id of the disk that a node had before the whole cluster started on empty ones.
+_UNKNOWN_DISK_ID = "unknown"
+_MEMBER_PREFIX = "member/"
+_PREVIOUS_DIRECTORY_PREFIX = "previous-directory/"
+_DRAINING_PREFIX = "draining-disk/"
+_REMOVED_DISK_PREFIX = "removed-disk/"
+_REMOVED_NAME_PREFIX = "removed-name/"
+
+
+class MemberRecord(Struct, array_like=True):
+    node: NodeConfig
+    disk_id: str = ""
+    # See `PollSweep.directory`.
+    directory: str = ""
+
+    def get_directory_id(self) -> str:
+        """Return the name under which `remove-node` accepts this directory alone."""
+        digest = hashlib.sha256(f"{self.node.host}:{self.directory}:{self.disk_id}".encode()).hexdigest()
+        return f"{self.node.name}@{digest[:8]}"
+
+
+@dataclass(slots=True)
+class Member:
+    record: MemberRecord
+    contact_time: float = -math.inf
+    sent_round: int = 0
+    swept_round: int = 0
+    report: PollSweep | None = None
+    # The last store that was refused because it has this member's name at another address.
+    duplicate_node: NodeConfig | None = None
+    duplicate_contact_time: float = -math.inf
+
+
+def load_members(stored: Mapping[str, bytes]) -> list[MemberRecord]:
+    return list(load_values(stored, _MEMBER_PREFIX, MemberRecord))
+
+
+def load_previous_directories(stored: Mapping[str, bytes]) -> dict[str, MemberRecord]:
+    """Return the records by the id under which they were stored. Before 0.4.0, an id did not cover `disk_id`."""
+    prefix = _PREVIOUS_DIRECTORY_PREFIX
+    directory_ids = (key.removeprefix(prefix) for key in stored if key.startswith(prefix))
+    return dict(zip(directory_ids, load_values(stored, prefix, MemberRecord), strict=True))
+
+
+def save_restored_members(
+    write_batch: WriteBatch,
+    nodes: Iterable[NodeConfig],
+    stored: Mapping[str, bytes],
+    written_disk_ids: Mapping[NodeConfig, str],
+) -> None:
+    """Make `nodes` and the members of the old state `stored` the members of a restored cluster."""
+    old_records = {record.node: record for record in load_members(stored)}
+    nodes = list(nodes)
+    # Without any old address, this is a copy of the cluster, which is not responsible for the original's directories.
+    is_copy = old_records.keys().isdisjoint(nodes)
+    nodes = list({node.name: node for node in (*old_records, *nodes)}.values())
+    records = [old_records.get(node, MemberRecord(node)) for node in nodes]
+    for record in records:
+        member, written = record, MemberRecord(record.node, written_disk_ids.get(record.node, record.disk_id))
+        if written.disk_id != record.disk_id:
+            # A member without a `disk_id` gets none, so that its first poll merges its disk list. A poll from the
+            # written disk resolves the previous directory.
+            member, previous = (written, record) if record.disk_id else (record, written)
+            write_batch.save(_PREVIOUS_DIRECTORY_PREFIX + previous.get_directory_id(), previous)
+        write_batch.save(_MEMBER_PREFIX + member.node.name, member)
+    moved_records = [record for node, record in old_records.items() if node not in nodes and record.disk_id]
+    previous_directories = {record.get_directory_id(): record for record in moved_records}
+    for directory_id, record in (previous_directories | load_previous_directories(stored)).items():
+        if not is_copy:
+            write_batch.save(_PREVIOUS_DIRECTORY_PREFIX + directory_id, record)
+
+
+def save_unknown_disks(write_batch: WriteBatch, nodes: Iterable[NodeConfig]) -> None:
+    """Give each of `nodes` a previous directory, for a cluster of which only an archive without a disk list is left."""
+    for record in (MemberRecord(node, _UNKNOWN_DISK_ID) for node in nodes):
+        write_batch.save(_PREVIOUS_DIRECTORY_PREFIX + record.get_directory_id(), record)
+
+
+class Membership:
+    def __init__(
+        self, write_batch: WriteBatch, stored: Mapping[str, bytes], cluster: ClusterConfig, now: float
+    ) -> None:
+        self._write_batch = write_batch
+        self._start_time = now
+        self._removed_disk_ids = set(load_values(stored, _REMOVED_DISK_PREFIX, str))
+        self._known_names = {node.name for node in cluster.nodes} | set(load_values(stored, _REMOVED_NAME_PREFIX, str))
+        self.members = {record.node.name: Member(record) for record in load_members(stored)}
+        self.draining_stores = {
+            record.disk_id: Member(record) for record in load_values(stored, _DRAINING_PREFIX, MemberRecord)
+        }
+        self.previous_directories = load_previous_directories(stored)
+        if not self.members:
+            for node in cluster.nodes:
+                self._save_member(MemberRecord(node))
+        for node in cluster.nodes:
+            # The stores of `expunge up` report no directory. In a copy on other ports, the stored addresses are those
+            # of the original, which accepts the same token.
+            member = self.members.get(node.name)
+            if member and not member.record.directory and member.record.node != node:
+                self._save_member(replace(member.record, node=node))
+
+    # Responsibilities
+
+    def list_storage_nodes(self) -> list[NodeConfig]:
+        """Return the nodes that hold copies."""
+        return [member.record.node for member in self.members.values()]
+
+    def list_required_sweepers(self) -> list[Member]:
+        """Return the disks for which a purge waits. A previous directory never confirms a round."""
+        previous_directories = map(Member, self.previous_directories.values())
+        return [*self.members.values(), *self.draining_stores.values(), *previous_directories]
+
+    def list_local_previous_directories(self, node: NodeConfig) -> list[MemberRecord]:
+        """Return the previous directories that the store of `node` can inspect."""
+        records = self.previous_directories.values()
+        return [record for record in records if (record.node.name, record.node.host) == (node.name, node.host)]
+
+    def find_sender(self, request: PollSweep) -> Member | None:
+        if request.disk_id in self._removed_disk_ids:
+            return self.draining_stores.get(request.disk_id)
+        return self.members.get(request.node.name)
+
+    def encode_disk_list(self) -> bytes:
+        records = [*(member.record for member in self.members.values()), *self.previous_directories.values()]
+        return msgspec.json.encode([record for record in records if record.disk_id])
+
+    def count_removed_nodes(self) -> int:
+        return len(self._removed_disk_ids)
+
+    def describe_name_conflict(self, name: str, now: float) -> str | None:
+        member = self.members.get(name)
+        if not member or not member.duplicate_node or now - member.duplicate_contact_time > DRAINING_TIMEOUT_SECONDS:
+            return None
+        old, new = (f"{node.host}:{node.base_port}" for node in (member.record.node, member.duplicate_node))
+        return f"{name} is a member at {old}, and also runs at {new}, where it joins once the first has stopped"
+
+    # Events
+
+    def record_poll(self, request: PollSweep, now: float) -> Member:
+        """Return the sender, which joins if it is new. Raise ForbiddenError for a removed disk that is not draining."""
+        record = MemberRecord(request.node, request.disk_id, request.directory)
+        member = self.find_sender(request)
+        if request.disk_id in self._removed_disk_ids:
+            if not request.may_hold_objects:
+                self._finish_draining(request.disk_id)
+                raise ForbiddenError(f"the disk of {record.node.name} was declared destroyed; empty its node directory")
+            member = member or self._start_draining(Member(record))
+        else:
+            if member is not None and member.record.node != record.node:
+                self._check_member_has_stopped(member, record, now)
+            if member is None or not member.record.disk_id:
+                self._merge_disk_list(record, request.disk_list)
+            # The equality of nodes ignores their zones.
+            if member is None or member.record != record or member.record.node.zone != record.node.zone:
+                if member is not None and _has_left_directory(member.record, record):
+                    self._save_previous_directory(member.record)
+                member = self._save_member(record)
+            for directory_id, previous in list(self.previous_directories.items()):
+                has_returned = previous.node.name == record.node.name and not _has_left_directory(previous, record)
+                if has_returned or self._is_directory_deleted(previous, request):
+                    self._forget_directory(directory_id)
+        member.contact_time, member.report = now, request
+        return member
+
+    def remove_node(self, name: str, now: float, expected_disk_id: str | None = None) -> None:
+        """Declare all disks of a node destroyed, or one previous directory if `name` is its id.
+
+        A repeat succeeds. It commits too, so that a deposed leader cannot answer it.
+        """
+        names = self.members.keys() | self.previous_directories.keys()
+        if name not in names and name not in self._known_names:
+            raise NotFoundError(f"the cluster has no such node; its nodes are {sorted(names)}")
+        if name in self.members and expected_disk_id not in (None, self.members[name].record.disk_id):
+            raise StateChangedError(f"{name} has joined with another disk since its removal was requested")
+        if self.members.keys() == {name}:
+            raise InvalidInputError(f"{name} is the only node of the cluster")
+        self._known_names.add(name)
+        self._write_batch.save(_REMOVED_NAME_PREFIX + name, name)
+        for directory_id, record in list(self.previous_directories.items()):
+            if name in (directory_id, record.node.name):
+                self._forget_directory(directory_id)
+        if (member := self.members.pop(name, None)) and (disk_id := member.record.disk_id):
+            self._removed_disk_ids.add(disk_id)
+            self._write_batch.save(_REMOVED_DISK_PREFIX + disk_id, disk_id)
+            if not self._has_timed_out(member, now) and (member.report is None or member.report.may_hold_objects):
+                self._start_draining(member)
+        self._write_batch.save(_MEMBER_PREFIX + name, None)
+
+    def remove_timed_out_draining_stores(self, now: float) -> None:
+        for disk_id, member in list(self.draining_stores.items()):
+            if self._has_timed_out(member, now):
+                self._finish_draining(disk_id)
+
+    def add_listed_disks(self, records: Iterable[MemberRecord]) -> None:
+        """Make each disk of a disk list a previous directory, unless it is in use or was declared destroyed."""
+        for record in records:
+            if record.disk_id != _UNKNOWN_DISK_ID:
+                self._forget_directory(MemberRecord(record.node, _UNKNOWN_DISK_ID).get_directory_id())
+            member = self.members.get(record.node.name)
+            is_in_use = member is not None and not _has_left_directory(record, member.record)
+            is_destroyed = record.disk_id in self._removed_disk_ids or record.get_directory_id() in self._known_names
+            is_removed = member is None and record.node.name in self._known_names
+            if not (is_in_use or is_destroyed or is_removed):
+                self._save_previous_directory(record)
+
+    def _merge_disk_list(self, sender: MemberRecord, disk_list: bytes) -> None:
+        """The state has no disk for `sender`. If that was a member before, the state has lost the other disks too."""
+        try:
+            records = msgspec.json.decode(disk_list, type=list[MemberRecord])
+        except (msgspec.DecodeError, UnicodeDecodeError):
+            return  # The disk is new, or its list is damaged.
+        if sender not in records:
+            return  # A disk at another address or path may belong to a copy of the cluster.
+        self.add_listed_disks(records)
+
+    def _save_previous_directory(self, record: MemberRecord) -> None:
+        self.previous_directories[record.get_directory_id()] = record
+        self._write_batch.save(_PREVIOUS_DIRECTORY_PREFIX + record.get_directory_id(), record)
+
+    def _check_member_has_stopped(self, member: Member, sender: MemberRecord, now: float) -> None:
+        """Two running stores with one name would otherwise replace each other at every poll."""
+        has_moved = sender.disk_id == member.record.disk_id and member.report is None
+        if member.record.disk_id and not has_moved and not self._has_timed_out(member, now):
+            member.duplicate_node, member.duplicate_contact_time = sender.node, now
+            raise UnavailableError(self.describe_name_conflict(sender.node.name, now))
+
+    def _is_directory_deleted(self, previous: MemberRecord, request: PollSweep) -> bool:
+        """An absent directory may be unmounted, unless its disk has moved to the sender, or the sender has seen it."""
+        records = self.list_local_previous_directories(request.node)
+        records = [record for record in records if record.directory == previous.directory]
+        if previous.disk_id == request.disk_id:
+            return previous in records and previous.directory in request.absent_directories
+        # Of several disks at one path, the sender has seen only one.
+        return records == [previous] and previous.directory in request.deleted_directories
+
+    def _has_timed_out(self, member: Member, now: float) -> bool:
+        return now - max(member.contact_time, self._start_time) > DRAINING_TIMEOUT_SECONDS
+
+    def _save_member(self, record: MemberRecord) -> Member:
+        self.members[record.node.name] = member = Member(record)
+        self._write_batch.save(_MEMBER_PREFIX + record.node.name, record)
+        return member
+
+    def _start_draining(self, member: Member) -> Member:
+        self.draining_stores[member.record.disk_id] = member
+        self._write_batch.save(_DRAINING_PREFIX + member.record.disk_id, member.record)
+        return member
+
+    def _finish_draining(self, disk_id: str) -> None:
+        if self.draining_stores.pop(disk_id, None):
+            self._write_batch.save(_DRAINING_PREFIX + disk_id, None)
+
+    def _forget_directory(self, directory_id: str) -> None:
+        if self.previous_directories.pop(directory_id, None):
+            self._write_batch.save(_PREVIOUS_DIRECTORY_PREFIX + directory_id, None)
+
+
+def _has_left_directory(old: MemberRecord, new: MemberRecord) -> bool:
+    """The same disk on a new host has a new address. A member has no `disk_id` before its first poll."""
+    has_other_path = bool(old.directory and new.directory) and old.directory != new.directory
+    return has_other_path or old.disk_id not in ("", new.disk_id)

@@ -1,0 +1,379 @@
+"""The live trainers, and which of their slots hold which job."""
+
+import enum
+import math
+import statistics
+from collections import Counter, deque
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from itertools import chain
+
+from expunge.catalog import get_ensemble_id
+from expunge.config import NodeConfig
+from expunge.control.nodes.slow_nodes import JobOutcomes, is_overdue
+from expunge.control.replicas import get_layout, rank_nodes
+from expunge.control.scheduler import MAX_SHORT_JOB_SECONDS, is_bound_by_reads
+from expunge.control.state.entities import Attempt, Shard
+from expunge.errors import AttemptClosedError
+from expunge.formats import get_shard_group
+from expunge.protocol import MAX_ENDING_JOBS, Job, JobKind, PollJobs, is_worker_name
+
+TRAINER_TIMEOUT_SECONDS = 3
+# During the job of a plug-in that holds the GIL, the timeout grows by this multiple of the longest reported delay.
+POLL_DELAY_FACTOR = 2
+# A supervisor's report counts for this long, because the call that it describes may never have returned.
+BLOCKED_REPORT_LIFETIME_SECONDS = 30
+# A poll is held for half of this at most. A trainer that is silent for longer is probably dead, and gets no job.
+UNRESPONSIVE_SECONDS = 1
+# A trainer whose job failed is chosen last for this long. One that fails every job is otherwise always free.
+FAILURE_PENALTY_SECONDS = 10
+DURATION_SAMPLE_COUNT = 63
+
+
+class SlotKind(enum.IntEnum):
+    """A trainer has one slot of each kind, so that a purge never waits for a long retrain."""
+
+    # Train, audit and copy jobs, which need a core.
+    TRAINING = enum.auto()
+    # Rewrite jobs, which mostly wait for the disks.
+    REWRITE = enum.auto()
+
+
+JOB_SLOT_KINDS: dict[JobKind, SlotKind] = {
+    "train": SlotKind.TRAINING,
+    "audit": SlotKind.TRAINING,
+    "copy": SlotKind.TRAINING,
+    "rewrite": SlotKind.REWRITE,
+}
+
+
+@dataclass(slots=True)
+class Trainer:
+    id: str
+    node_name: str
+    contact_time: float
+    # A free slot has no key.
+    slots: dict[SlotKind, Job] = field(default_factory=dict)
+    penalty_end_time: float = -math.inf
+    was_last_job_ingest: bool = False
+    # It gets no job, because it is unresponsive or its node is slow.
+    is_suspended: bool = False
+    # By attempt id, the jobs that have left their slot and are not yet reported.
+    ending_jobs: dict[int, Job] = field(default_factory=dict)
+    # The jobs that it has finished since its last assignment. It need not be told to cancel them.
+    finished_attempt_ids: set[int] = field(default_factory=set)
+    # See `PollJobs.poll_delays`.
+    poll_delays: dict[int, float] = field(default_factory=dict)
+
+    def list_jobs(self) -> list[Job]:
+        return [*self.ending_jobs.values(), *self.slots.values()]
+
+
+class TrainerPool:
+    def __init__(self, are_segments_on_nodes: bool) -> None:
+        """`are_segments_on_nodes` is false for a bucket, which all nodes read equally fast."""
+        self._are_segments_on_nodes = are_segments_on_nodes
+        self.trainers: dict[str, Trainer] = {}
+        self._layout = get_layout([])
+        self._trainer_counts: Counter[str] = Counter()
+        # By node name and trainer id. A node without a free slot has no key.
+        self._free_trainers: dict[SlotKind, dict[str, dict[str, Trainer]]] = {kind: {} for kind in SlotKind}
+        self._free_slot_counts = dict.fromkeys(SlotKind, 0)
+        # The workers' part of `trainers` and of `_free_slot_counts`.
+        self._worker_trainer_count = 0
+        self._free_worker_slot_counts = dict.fromkeys(SlotKind, 0)
+        # The shards that have an `attempt`, and those that also have a `speculative_attempt`, by that attempt's id.
+        self.open_shards: dict[int, Shard] = {}
+        self.speculative_shards: dict[int, Shard] = {}
+        # Ordered sets: the shards whose audit holds a slot, those in a rewrite, and those whose attempt has closed.
+        self.audited_shards: dict[Shard, None] = {}
+        self.rewritten_shards: dict[Shard, None] = {}
+        self._closed_shards: dict[Shard, None] = {}
+        # The trainers whose jobs have changed since the leader last answered their polls.
+        self.changed_trainer_ids: set[str] = set()
+        self._job_durations: deque[float] = deque(maxlen=DURATION_SAMPLE_COUNT)
+        # None if `_job_durations` has changed since it was computed.
+        self._median_job_seconds: float | None = 0
+        self._outcomes = JobOutcomes()
+        # By ensemble id, the longest `blocked_seconds` and its expiry. A restarted trainer reports no delay itself.
+        self._blocked_reports: dict[int, tuple[float, float]] = {}
+        self._node_penalty_end_times: dict[str, float] = {}
+        self.slow_node_names: frozenset[str] = frozenset()
+
+    # Trainers
+
+    def record_poll(self, request: PollJobs, now: float) -> None:
+        if request.trainer_id not in self.trainers:
+            trainer = self.trainers[request.trainer_id] = Trainer(request.trainer_id, request.node_name, now)
+            self._trainer_counts[request.node_name] += 1
+            self._worker_trainer_count += is_worker_name(request.node_name)
+            self._update_free_slots(trainer)
+        self.trainers[request.trainer_id].contact_time = now
+        self.trainers[request.trainer_id].poll_delays = request.poll_delays or {}
+
+    def record_blocked_time(self, ensemble_id: int, seconds: float, now: float) -> None:
+        if seconds >= self._get_blocked_seconds(ensemble_id, now):
+            self._blocked_reports[ensemble_id] = (seconds, now + BLOCKED_REPORT_LIFETIME_SECONDS)
+
+    def _get_blocked_seconds(self, ensemble_id: int, now: float) -> float:
+        seconds, expiry_time = self._blocked_reports.get(ensemble_id, (0, now))
+        return seconds if now < expiry_time else 0
+
+    def has_training_job(self, trainer_id: str, ensemble_id: int) -> bool:
+        jobs = self.trainers[trainer_id].list_jobs() if trainer_id in self.trainers else []
+        return any(job.kind != "rewrite" and get_ensemble_id(job.snapshot.shard_index) == ensemble_id for job in jobs)
+
+    def list_timed_out_trainers(self, now: float) -> list[Trainer]:
+        return [
+            trainer
+            for trainer in self.trainers.values()
+            if (excess_seconds := now - trainer.contact_time - TRAINER_TIMEOUT_SECONDS) > 0
+            and not any(self._may_delay_poll(job, excess_seconds, now) for job in trainer.list_jobs())
+        ]
+
+    def _may_delay_poll(self, job: Job, delay_seconds: float, now: float) -> bool:
+        ensemble_id = get_ensemble_id(job.snapshot.shard_index)
+        poll_delays = (trainer.poll_delays.get(ensemble_id, 0) for trainer in self.trainers.values())
+        delays = chain([self._get_blocked_seconds(ensemble_id, now)], poll_delays)
+        return job.kind in ("train", "audit") and any(delay_seconds <= POLL_DELAY_FACTOR * delay for delay in delays)
+
+    def remove_trainer(self, trainer: Trainer) -> None:
+        """The caller has closed the attempts of the trainer's jobs."""
+        del self.trainers[trainer.id]
+        self._trainer_counts -= Counter([trainer.node_name])
+        self._worker_trainer_count -= is_worker_name(trainer.node_name)
+        trainer.is_suspended = True
+        self._update_free_slots(trainer)
+
+    def reconcile_trainers(self, now: float) -> None:
+        """Suspend the unresponsive trainers, and all but one of each slow node, whose jobs show when it recovers."""
+        for shard in self.open_shards.values():
+            if (attempt := shard.attempt) and is_overdue(now - attempt.start_time, self.estimate_job_seconds(shard)):
+                self.record_outcome(shard, attempt, now, was_overdue=True)
+        self.slow_node_names, active_slow_names = frozenset(self._outcomes.list_slow_nodes(now)), set()
+        for trainer in self.trainers.values():
+            is_suspended = now > trainer.contact_time + UNRESPONSIVE_SECONDS or trainer.node_name in active_slow_names
+            if not is_suspended and trainer.node_name in self.slow_node_names:
+                active_slow_names.add(trainer.node_name)
+            if is_suspended != trainer.is_suspended:
+                trainer.is_suspended = is_suspended
+                self._update_free_slots(trainer)
+
+    def penalize_trainer(self, trainer_id: str, now: float, seconds: float = FAILURE_PENALTY_SECONDS) -> None:
+        if trainer := self.trainers.get(trainer_id):
+            trainer.penalty_end_time = max(trainer.penalty_end_time, now + seconds)
+
+    def penalize_node(self, node_name: str, now: float, seconds: float) -> None:
+        self._node_penalty_end_times = {name: end for name, end in self._node_penalty_end_times.items() if now < end}
+        self._node_penalty_end_times[node_name] = now + seconds
+
+    # Free slots
+
+    def _are_workers_excluded(self, kind: JobKind) -> bool:
+        """A worker may vanish, so it rewrites only if no node can. It lacks the key for an audit or a copy."""
+        if kind == "train" or not self._worker_trainer_count:
+            return False
+        return kind != "rewrite" or self._worker_trainer_count < len(self.trainers)
+
+    def _get_free_trainers(self, kind: JobKind) -> dict[str, dict[str, Trainer]]:
+        free_trainers = self._free_trainers[JOB_SLOT_KINDS[kind]]
+        if self._are_workers_excluded(kind):
+            return {name: by_id for name, by_id in free_trainers.items() if not is_worker_name(name)}
+        return free_trainers
+
+    def count_slots(self, kind: JobKind) -> int:
+        return len(self.trainers) - (self._worker_trainer_count if self._are_workers_excluded(kind) else 0)
+
+    def count_free_slots(self, kind: JobKind) -> int:
+        slot_kind = JOB_SLOT_KINDS[kind]
+        excluded_count = self._free_worker_slot_counts[slot_kind] if self._are_workers_excluded(kind) else 0
+        return self._free_slot_counts[slot_kind] - excluded_count
+
+    def count_busy_slots(self) -> int:
+        return sum(SlotKind.TRAINING in trainer.slots for trainer in self.trainers.values())
+
+    def list_free_trainers(self, kind: JobKind) -> list[Trainer]:
+        return [trainer for by_id in self._get_free_trainers(kind).values() for trainer in by_id.values()]
+
+    def get_node_loads(self, kind: JobKind) -> dict[str, int]:
+        """Return, for each node with a free slot, the running jobs with which a job of `kind` would share its speed.
+
+        A node's rewrites share its disk, whereas each training slot has a core.
+        """
+        free_trainers = self._get_free_trainers(kind)
+        if kind != "rewrite":
+            return dict.fromkeys(free_trainers, 0)
+        return {name: self._trainer_counts[name] - len(by_id) for name, by_id in free_trainers.items()}
+
+    def _update_free_slots(self, trainer: Trainer) -> None:
+        for slot_kind, free_trainers in self._free_trainers.items():
+            is_free = slot_kind not in trainer.slots and not trainer.is_suspended
+            if is_free == (trainer.id in free_trainers.get(trainer.node_name, ())):
+                continue
+            if is_free:
+                free_trainers.setdefault(trainer.node_name, {})[trainer.id] = trainer
+            else:
+                del free_trainers[trainer.node_name][trainer.id]
+                if not free_trainers[trainer.node_name]:
+                    del free_trainers[trainer.node_name]
+            change = 1 if is_free else -1
+            self._free_slot_counts[slot_kind] += change
+            self._free_worker_slot_counts[slot_kind] += change * is_worker_name(trainer.node_name)
+
+    # Locality
+
+    def set_storage_nodes(self, nodes: Iterable[NodeConfig]) -> None:
+        self._layout = get_layout(nodes)
+
+    def list_segment_nodes(self, shard: Shard) -> tuple[str, ...]:
+        """Return the nodes that own the shard's segments, whether or not they have a live trainer."""
+        return self._layout.select_owners(get_shard_group(shard.record.index))
+
+    def get_preferred_node(self, shard: Shard) -> str:
+        """Return the node that has both the shard's last checkpoints and its segments, or an empty string."""
+        return shard.last_node_name if shard.last_node_name in self.list_segment_nodes(shard) else ""
+
+    def can_read_locally(self, shard: Shard) -> bool:
+        """Return whether any trainer, free or not, has the shard's segments on its own node."""
+        owner_names = self.list_segment_nodes(shard)
+        return self._are_segments_on_nodes and not self._trainer_counts.keys().isdisjoint(owner_names)
+
+    def select_trainer(self, shard: Shard, job: Job, now: float) -> Trainer:
+        """Return a free trainer, preferably one without a penalty on the shard's home node, or else on an owner.
+
+        Only the nodes on which this job has failed least often are eligible, since a fault may affect all their slots.
+        If all have a penalty, a hash of the attempt id selects one. With a round-robin, each of two retried jobs could
+        always get the trainer that fails it.
+        """
+        slot_kind, free_trainers = JOB_SLOT_KINDS[job.kind], self._get_free_trainers(job.kind)
+        node_names = chain([self.get_preferred_node(shard)], self.list_segment_nodes(shard), free_trainers)
+        if counts := shard.node_failure_counts.get(job.kind):
+            min_count = min(counts[name] for name in free_trainers)
+            free_trainers = {name: by_id for name, by_id in free_trainers.items() if counts[name] == min_count}
+        if trainer := self._find_free_trainer((name for name in node_names if name in free_trainers), slot_kind, now):
+            return trainer
+        trainer_ids = [trainer_id for by_id in free_trainers.values() for trainer_id in by_id]
+        return self.trainers[rank_nodes(str(job.attempt_id), trainer_ids)[0]]
+
+    def select_speculative_trainer(self, shard: Shard, attempt: Attempt, now: float) -> Trainer | None:
+        """Return a free trainer on another node than that of `attempt`, since a whole machine may be slow or dead."""
+        late_node_name = self.trainers[attempt.trainer_id].node_name
+        node_names = [name for name in self.list_segment_nodes(shard) if name != late_node_name]
+        if not is_bound_by_reads(shard) or self._trainer_counts.keys().isdisjoint(node_names):
+            node_names += [name for name in self._free_trainers[SlotKind.TRAINING] if name != late_node_name]
+        return self._find_free_trainer(node_names, SlotKind.TRAINING, now)
+
+    def _find_free_trainer(self, node_names: Iterable[str], slot_kind: SlotKind, now: float) -> Trainer | None:
+        """Of the first node that has any without a penalty, return the one with the fewest jobs that still write."""
+        for name in node_names:
+            if now < self._node_penalty_end_times.get(name, now):
+                continue
+            trainers = self._free_trainers[slot_kind].get(name, {}).values()
+            if candidates := [trainer for trainer in trainers if now >= trainer.penalty_end_time]:
+                return min(candidates, key=lambda trainer: len(trainer.ending_jobs))
+        return None
+
+    # Attempts
+
+    def assign_job(self, shard: Shard, job: Job, trainer: Trainer, is_speculative: bool = False) -> None:
+        trainer.slots[JOB_SLOT_KINDS[job.kind]] = job
+        self.changed_trainer_ids.add(trainer.id)
+        self._update_free_slots(trainer)
+        match job.kind:
+            case "train":
+                trainer.was_last_job_ingest = not shard.untrained
+            case "audit":
+                self.audited_shards[shard] = None
+            case "rewrite":
+                self.rewritten_shards[shard] = None
+        (self.speculative_shards if is_speculative else self.open_shards)[job.attempt_id] = shard
+
+    def adopt_job(self, shard: Shard, job: Job, trainer: Trainer) -> None:
+        """Jobs are offered oldest first, so the one that has the slot must have announced its end."""
+        if earlier_job := trainer.slots.get(SlotKind.TRAINING):
+            trainer.ending_jobs[earlier_job.attempt_id] = earlier_job
+        self.assign_job(shard, job, trainer)
+
+    def get_attempt(self, attempt_id: int) -> tuple[Shard, Attempt]:
+        if (shard := self.open_shards.get(attempt_id)) and shard.attempt:
+            return shard, shard.attempt
+        if (shard := self.speculative_shards.get(attempt_id)) and shard.speculative_attempt:
+            return shard, shard.speculative_attempt
+        raise AttemptClosedError(f"the attempt is closed: {attempt_id=}")
+
+    def holds_training_slot(self, attempt: Attempt) -> bool:
+        trainer = self.trainers.get(attempt.trainer_id)
+        return trainer is not None and trainer.slots.get(SlotKind.TRAINING) is attempt.job
+
+    def list_open_attempt_ids(self) -> list[int]:
+        return [*self.open_shards, *self.speculative_shards]
+
+    def record_finish(self, attempt: Attempt) -> None:
+        if trainer := self.trainers.get(attempt.trainer_id):
+            trainer.finished_attempt_ids.add(attempt.job.attempt_id)
+
+    def release_slot_early(self, shard: Shard, attempt: Attempt) -> None:
+        """Free the slot of a job that is still running, so that its final writes overlap the next job's first reads."""
+        trainer, job = self.trainers.get(attempt.trainer_id), attempt.job
+        if trainer is None or trainer.node_name in self.slow_node_names:
+            return  # More jobs would only queue up behind these writes.
+        if trainer.slots.get(SlotKind.TRAINING) is job and len(trainer.ending_jobs) < MAX_ENDING_JOBS:
+            self.release_slot(attempt)
+            self.audited_shards.pop(shard, None)
+            trainer.ending_jobs[job.attempt_id] = job
+
+    def release_slot(self, attempt: Attempt) -> None:
+        """Take the job from its trainer. The attempt stays open, as it does while its model awaits publication."""
+        if (trainer := self.trainers.get(attempt.trainer_id)) is None:
+            return
+        self.changed_trainer_ids.add(trainer.id)
+        trainer.ending_jobs.pop(attempt.job.attempt_id, None)
+        slot_kind = JOB_SLOT_KINDS[attempt.job.kind]
+        if trainer.slots.get(slot_kind) is attempt.job:
+            del trainer.slots[slot_kind]
+            self._update_free_slots(trainer)
+
+    def release_attempt(self, shard: Shard, attempt: Attempt) -> None:
+        """Release the shard's only attempt."""
+        self.release_slot(attempt)
+        del self.open_shards[attempt.job.attempt_id]
+        self.audited_shards.pop(shard, None)
+        self.rewritten_shards.pop(shard, None)
+        self._closed_shards[shard] = None
+
+    def release_competing_attempt(self, shard: Shard, kept_attempt: Attempt, closed_attempt: Attempt) -> None:
+        """Release one of the shard's two attempts."""
+        self.release_slot(closed_attempt)
+        for attempt in (kept_attempt, closed_attempt):
+            self.open_shards.pop(attempt.job.attempt_id, None)
+            self.speculative_shards.pop(attempt.job.attempt_id, None)
+        self.open_shards[kept_attempt.job.attempt_id] = shard
+
+    def take_closed_shards(self) -> dict[Shard, None]:
+        """Return the shards whose attempt has closed since the last call."""
+        shards, self._closed_shards = self._closed_shards, {}
+        return shards
+
+    # Durations
+
+    def record_job_duration(self, shard: Shard, attempt: Attempt, now: float) -> None:
+        """Record the time from the assignment of a train job to its report."""
+        seconds = now - attempt.start_time
+        if shard.untrained and shard.is_promoted and not attempt.is_adopted:
+            self._job_durations.append(seconds)
+            self._median_job_seconds = None
+        self.record_outcome(shard, attempt, now, is_overdue(seconds, self.estimate_job_seconds(shard)))
+
+    def record_outcome(self, shard: Shard, attempt: Attempt, now: float, was_overdue: bool) -> None:
+        """Only short jobs count. With long ones, even a much slower node shortens a wave."""
+        is_short = 0 < shard.full_training_seconds <= MAX_SHORT_JOB_SECONDS
+        is_sample = is_short and shard.is_promoted and attempt.job.kind == "train" and not attempt.has_outcome
+        if is_sample and (trainer := self.trainers.get(attempt.trainer_id)):
+            attempt.has_outcome = True
+            self._outcomes.record_outcome(trainer.node_name, was_overdue, now)
+
+    def estimate_job_seconds(self, shard: Shard) -> float:
+        """Return the expected duration of an erasure job. The median includes the reads, the writes and the load."""
+        if self._median_job_seconds is None:
+            self._median_job_seconds = statistics.median(self._job_durations)
+        return max(self._median_job_seconds, shard.full_training_seconds)

@@ -1,0 +1,1 @@
+"""The quorum's members, and the leases that they grant."""

@@ -1,0 +1,146 @@
+"""The shards that wait for one kind of job, indexed by the nodes that hold their data.
+
+A job is cheapest on its shard's *home* node, which has the checkpoints and the segments, and next on another owner of
+the segments. A node without work at home takes a job from the home with the longest queue, so a slow or dead node does
+not set the pace. Selecting a job takes time in proportion to the free nodes, whatever the length of the queue.
+"""
+
+import bisect
+import math
+from collections import Counter
+from collections.abc import Callable, Mapping
+from typing import NamedTuple
+
+from expunge.control.nodes.trainers import TrainerPool
+from expunge.control.scheduler import JobPriority, is_bound_by_reads
+from expunge.control.state.entities import Shard
+from expunge.protocol import JobKind
+
+# After this time in the queue, the order of the jobs counts for more than their locality. It exceeds the length of a
+# wave, whose last jobs would otherwise read their shards from other nodes.
+MAX_LOCALITY_DELAY_SECONDS = 10
+# The jobs that were appended within one such period are equally urgent.
+_URGENCY_PERIOD_SECONDS = 3
+
+
+class _Entry(NamedTuple):
+    shard: Shard
+    priority: JobPriority
+    # Empty if no owner is known to have the checkpoints.
+    home_name: str
+    owner_names: tuple[str, ...]
+    queue_time: float
+
+
+class JobQueue:
+    def __init__(self, trainers: TrainerPool) -> None:
+        self._trainers = trainers
+        self._entries: dict[int, _Entry] = {}
+        # Sorted: all priorities, and those of each owner by the name of the home. No inner list is empty.
+        self._priorities: list[JobPriority] = []
+        self._owned_priorities: dict[str, dict[str, list[JobPriority]]] = {}
+        self._home_counts: Counter[str] = Counter()
+
+    def __len__(self) -> int:
+        return len(self._priorities)
+
+    def get_first_shard(self) -> Shard:
+        return self._entries[self._priorities[0].shard_index].shard
+
+    def get_first_queue_time(self) -> float:
+        return self._entries[self._priorities[0].shard_index].queue_time if self else math.inf
+
+    def append_shard(self, shard: Shard, now: float) -> None:
+        """Queue `shard` behind the others, unless it is already queued.
+
+        Only shards of one period are equally urgent, so a stream of jobs at their home cannot starve any other (P7).
+        """
+        if shard.record.index not in self._entries:
+            period_index = int(now // _URGENCY_PERIOD_SECONDS)
+            self.add_shard(shard, JobPriority(period_index, False, now, shard.record.index), now)
+
+    def prepend_shard(self, shard: Shard, now: float) -> None:
+        """Queue `shard` before the appended ones, or move it there."""
+        self.add_shard(shard, JobPriority(-1, False, 0, shard.record.index), now)
+
+    def add_shard(self, shard: Shard, priority: JobPriority, now: float) -> None:
+        """Queue `shard`, or change its priority."""
+        if entry := self._entries.get(shard.record.index):
+            if entry.priority == priority:
+                return
+            now = entry.queue_time
+            self.remove_shard(shard)
+        home_name, owner_names = self._trainers.get_preferred_node(shard), self._trainers.list_segment_nodes(shard)
+        self._entries[shard.record.index] = _Entry(shard, priority, home_name, owner_names, now)
+        self._home_counts[home_name] += 1
+        bisect.insort(self._priorities, priority)
+        for name in owner_names:
+            bisect.insort(self._owned_priorities.setdefault(name, {}).setdefault(home_name, []), priority)
+
+    def remove_shard(self, shard: Shard) -> None:
+        if (entry := self._entries.pop(shard.record.index, None)) is None:
+            return
+        self._home_counts[entry.home_name] -= 1
+        del self._priorities[bisect.bisect_left(self._priorities, entry.priority)]
+        for name in entry.owner_names:
+            priorities = self._owned_priorities[name][entry.home_name]
+            del priorities[bisect.bisect_left(priorities, entry.priority)]
+            if not priorities:
+                del self._owned_priorities[name][entry.home_name]
+
+    def start_jobs(
+        self,
+        kind: JobKind,
+        is_due: Callable[[Shard], bool],
+        start_job: Callable[[Shard, JobKind], None],
+        max_count: float,
+        now: float,
+    ) -> int:
+        """Start up to `max_count` jobs in the free slots, for the shards that are still due. Return their number."""
+        started_count = 0
+        while self and started_count < max_count and self._trainers.count_free_slots(kind):
+            if (shard := self.take_shard(self._trainers.get_node_loads(kind), now)) is None:
+                break
+            if is_due(shard):
+                start_job(shard, kind)
+                started_count += 1
+        return started_count
+
+    def take_shard(self, node_loads: Mapping[str, int], now: float) -> Shard | None:
+        """Remove and return the shard to start next, or None if all should wait for a slot beside their data.
+
+        The keys of `node_loads` are the nodes with a free slot. Those with a lower value get their own shards first.
+        """
+        first = self._entries[self._priorities[0].shard_index]
+        is_locality_required = (
+            now < first.queue_time + MAX_LOCALITY_DELAY_SECONDS
+            and is_bound_by_reads(first.shard)
+            and self._trainers.can_read_locally(first.shard)
+        )
+        if is_locality_required:
+            priority = self._select_local_job(node_loads, lambda _: True)
+        else:
+            priority = self._select_local_job(node_loads, first.priority.is_equally_urgent) or first.priority
+        if priority is None:
+            return None
+        shard = self._entries[priority.shard_index].shard
+        self.remove_shard(shard)
+        return shard
+
+    def _select_local_job(
+        self, node_loads: Mapping[str, int], is_eligible: Callable[[JobPriority], bool]
+    ) -> JobPriority | None:
+        queues = {name: by_home for name in node_loads if (by_home := self._owned_priorities.get(name))}
+        home_jobs = [
+            (node_loads[name], by_home[name][0])
+            for name, by_home in queues.items()
+            if name in by_home and is_eligible(by_home[name][0])
+        ]
+        candidates = home_jobs or [
+            (-self._home_counts[home_name], priorities[0])
+            for by_home in queues.values()
+            for home_name, priorities in by_home.items()
+            if is_eligible(priorities[0])
+        ]
+        _, priority = min(candidates, default=(0, None))
+        return priority

@@ -1,0 +1,65 @@
+"""What operators see of each ensemble."""
+
+from collections.abc import Iterator
+
+from expunge.api import EnsembleStatus, Problem
+from expunge.catalog import EnsembleDefinition
+from expunge.control.machine import ControlMachine
+from expunge.control.status.build_progress import estimate_build_progress
+from expunge.control.status.health import create_problem, format_index_ranges
+
+
+def create_ensemble_status(machine: ControlMachine, ensemble: EnsembleDefinition) -> EnsembleStatus:
+    shards = machine.shards.by_ensemble[ensemble.id]
+    is_loading = bool(machine.ensembles.list_loading_nodes(ensemble))
+    model_error = _find_model_error(machine, ensemble)
+    return EnsembleStatus(
+        name=ensemble.name,
+        id=ensemble.id,
+        state=(
+            "promoted"
+            if shards[0].is_promoted
+            else "building"
+            if not ensemble.is_ready
+            else "loading"
+            if is_loading
+            else "ready"
+        ),
+        build_progress=1 if ensemble.is_ready else estimate_build_progress(machine, ensemble),
+        voting_shards=sum(shard.is_voting for shard in shards) if ensemble.is_ready else 0,
+        total_shards=len(shards),
+        record_count=sum(shard.record.record_count for shard in shards),
+        specification=ensemble.specification,
+        error=next((shard.error for shard in shards if shard.error is not None), model_error),
+    )
+
+
+def _find_model_error(machine: ControlMachine, ensemble: EnsembleDefinition) -> str | None:
+    errors = {
+        predictor.poll.node_name: error
+        for predictor in machine.predictors.list_predictors()
+        for ensemble_id, error in predictor.poll.model_errors
+        if ensemble_id == ensemble.id
+    }
+    if not errors:
+        return None
+    return f"Predictors on {', '.join(sorted(errors))} cannot load ensemble {ensemble.name}: {errors[min(errors)]}"
+
+
+def list_ensemble_problems(machine: ControlMachine) -> Iterator[Problem]:
+    """Yield the models that cannot be loaded, and the problems of the unpromoted ensembles."""
+    for ensemble in machine.shards.catalog.ensembles:
+        shards = machine.shards.by_ensemble[ensemble.id]
+        if error := _find_model_error(machine, ensemble):
+            yield create_problem("predictions_stopped" if shards[0].is_promoted else "ensemble_failing", f"{error}.")
+        if shards[0].is_promoted:
+            continue
+        if indexes := [index for index, shard in enumerate(shards) if shard.record.has_failed_audit]:
+            ranges = format_index_ranges(indexes)
+            yield create_problem("audit_failed", f"The last audit failed for shard(s) {ranges} of {ensemble.name}.")
+        if indexes := [index for index, shard in enumerate(shards) if shard.error is not None]:
+            yield create_problem(
+                "ensemble_failing",
+                f"Repair or delete ensemble {ensemble.name}. The last job failed for"
+                f" shard(s) {format_index_ranges(indexes)}: {shards[indexes[0]].error}",
+            )

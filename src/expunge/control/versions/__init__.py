@@ -1,0 +1,1 @@
+"""Ensemble versions: their voters, their activation and their enforcement."""

@@ -1,0 +1,1 @@
+"""Column kernels, and their shared support code."""

@@ -1,0 +1,1 @@
+"""The formats of batches, segments and manifests."""

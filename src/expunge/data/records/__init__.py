@@ -1,0 +1,1 @@
+"""The record schema, ids, request decoders and placement."""

@@ -1,0 +1,144 @@
+"""Applies `normalize_id` to a column. Arrow kernels skip the ids that it would return unchanged."""
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from expunge.api import MAX_ID_BYTES
+from expunge.config import IdType
+from expunge.data.kernels.columns import get_packed_values
+from expunge.data.records.id_lists import SPREADSHEET_DIGIT_COUNT
+from expunge.data.records.ids import DAMAGE_PATTERNS, NULL_MARKERS, VERBATIM_ADVICE, normalize_id
+from expunge.errors import InvalidInputError
+
+_UUID_PATTERN = "[0-9a-f]{8}-[0-9a-f]{4}-[0-9a-f]{4}-[0-9a-f]{4}-[0-9a-f]{12}"
+# An id that matches the pattern of its type needs no conversion.
+_CANONICAL_PATTERNS = {"integer": "0|-?[1-9][0-9]*", "uuid": _UUID_PATTERN}
+# Latin, Greek, Cyrillic, Hebrew and Arabic letters, kana, ideographs and Hangul. Any sequence of them is in NFC.
+_NFC_STABLE_RANGES = (
+    "\x00-\u02ff\u0391-\u03ce\u0400-\u0482\u05d0-\u05ea\u0621-\u064a"  # Alphabets.
+    "\u3041-\u3096\u30a1-\u30fc\u4e00-\u9fff\uac00-\ud7a3"  # East Asian scripts.
+)
+# Arrow compiles the patterns in each call, which takes about 1 ms, or as long as Python needs for this many ids.
+MIN_VECTORIZED_ROW_COUNT = 128
+# A superset of what `auto` respells: other characters, an address that is not lower-case ASCII, and a UUID's variants.
+_AUTO_PATTERNS = (
+    f".*[^{_NFC_STABLE_RANGES}].*",
+    r".*[^\x00-@\[-\x7f].*@.*|.*@.*[^\x00-@\[-\x7f].*",
+    r"[0-9a-f-]*[A-F][0-9a-fA-F-]*|(?i:urn:uuid:).*|\{.*|.*\}",
+)
+# How programming languages print a missing value. Each is also a plausible user name.
+_NULL_WORDS = ("null", "Null", "None", "none", "NONE", "nan", "NAN", "nil", "undefined")
+NULL_WORD_REASON = (
+    "the id is a word for a missing value, among ids that all have a digit or an @; correct it, or " + VERBATIM_ADVICE
+)
+# R and pandas write these. They are too common as ids for `find_null_words`.
+_ALL_NULL_WORDS = (*_NULL_WORDS, "NA", "na", "n/a", "NaT")
+NULL_WORD_REVISION_REASON = (
+    "the id is a word for a missing value, so its revision would supersede the user's other records without an id;"
+    f" correct it, or {VERBATIM_ADVICE}"
+)
+# Two ids of 19 digits. This applies to every request, so a chance match must be far rarer than for a whole file.
+_MIN_ROUNDED_ZERO_COUNT = 8
+
+
+def find_zero_padded_ids(ids: pa.Array) -> np.ndarray | None:
+    """Return the indexes of the numbers of over 15 digits in the string `ids`, or None if a later digit is not 0."""
+    is_long = pc.greater(pc.binary_length(ids), SPREADSHEET_DIGIT_COUNT)
+    if not is_long.true_count:
+        return np.empty(0, np.int64)
+    row_indexes = np.flatnonzero(pc.and_(is_long, pc.ascii_is_decimal(ids)).fill_null(False))
+    # The first id settles nearly every exact column.
+    for selection in (row_indexes[:1], row_indexes):
+        if _count_significant_digits(ids.take(selection)) > SPREADSHEET_DIGIT_COUNT:
+            return None
+    return row_indexes
+
+
+def _count_significant_digits(numbers: pa.Array) -> int:
+    """Return the maximum length of the string `numbers` without their trailing zeros."""
+    return pc.max(pc.binary_length(pc.ascii_rtrim(numbers, "0"))).as_py() or 0
+
+
+def find_rounded_ids(ids: pa.Array) -> list[int]:
+    """Return the indexes of the long numbers in the string `ids`, if a spreadsheet has rounded them beyond doubt."""
+    if len(ids) < 2 or (row_indexes := find_zero_padded_ids(ids)) is None or len(row_indexes) < 2:
+        return []
+    numbers = ids.take(row_indexes).unique()
+    zero_count = pc.sum(pc.binary_length(numbers)).as_py() - SPREADSHEET_DIGIT_COUNT * len(numbers)
+    # Zeros from digit 14 on have another cause, such as milliseconds that are written as nanoseconds.
+    has_spreadsheet_precision = _count_significant_digits(numbers) >= SPREADSHEET_DIGIT_COUNT - 1
+    is_rounded = len(numbers) > 1 and zero_count >= _MIN_ROUNDED_ZERO_COUNT and has_spreadsheet_precision
+    return row_indexes.tolist() if is_rounded else []
+
+
+def match_null_words(ids: pa.ChunkedArray) -> np.ndarray:
+    """Return whether each of `ids` is a word that some tool writes for a missing value."""
+    return _match_words(ids, _ALL_NULL_WORDS)
+
+
+def find_null_words(ids: pa.ChunkedArray) -> list[int]:
+    """Return the indexes of words such as None among the string `ids`."""
+    return list(np.flatnonzero(_match_words(ids, _NULL_WORDS)).tolist())
+
+
+def are_ids_generated(ids: pa.Array | pa.ChunkedArray) -> bool | None:
+    """Return whether none of the string `ids`, apart from null words, may be a user name. None: there is no other."""
+    # The ids may not be valid UTF-8.
+    other_ids = ids.cast(pa.large_binary()).filter(~_match_words(ids, _NULL_WORDS))
+    are_generated: bool | None = pc.all(pc.match_substring_regex(other_ids, "[0-9@]|^$")).as_py()
+    return are_generated
+
+
+def _match_words(ids: pa.Array | pa.ChunkedArray, words: tuple[str, ...]) -> np.ndarray:
+    """Return whether each of `ids` is in `words`. Only an id that ends like one of them is hashed."""
+    data, offsets = get_packed_values(ids)
+    is_last_byte = np.zeros(256, np.bool_)
+    is_last_byte[[ord(word[-1]) for word in words]] = True
+    is_match = is_last_byte.take(data.take(offsets[1:] - 1, mode="clip")) if len(data) else np.zeros(len(ids), np.bool_)
+    if len(rows := np.flatnonzero(is_match)):
+        is_match[rows] = pc.is_in(ids.take(rows).cast(pa.large_binary()), pa.array(words, pa.large_binary()))
+    return is_match
+
+
+def normalize_id_column(
+    ids: pa.Array, id_type: IdType, *, is_verbatim: bool = False
+) -> tuple[pa.Array, dict[str, np.ndarray]]:
+    """Return the canonical `ids`, a large_string array, and the row indexes of each refusal. A refused id is null."""
+    is_candidate = _select_candidates(ids, id_type, is_verbatim).fill_null(False)
+    if not is_candidate.true_count:
+        return ids, {}
+    encoded = ids.filter(is_candidate).dictionary_encode()
+    values: list[str | None] = []
+    refused_codes: dict[str, list[int]] = {}
+    for code, text in enumerate(encoded.dictionary.to_pylist()):
+        try:
+            values.append(normalize_id(text, id_type, is_verbatim=is_verbatim))
+        except InvalidInputError as error:
+            values.append(None)
+            refused_codes.setdefault(str(error), []).append(code)
+    rows = np.flatnonzero(is_candidate)
+    refused_rows = {reason: rows[np.isin(encoded.indices, codes)] for reason, codes in refused_codes.items()}
+    replacements = pa.array(values, pa.large_string()).take(encoded.indices)
+    return pc.replace_with_mask(ids, is_candidate, replacements), refused_rows
+
+
+def _select_candidates(ids: pa.Array, id_type: IdType, is_verbatim: bool) -> pa.Array:
+    """Return a mask of at least the `ids` that `normalize_id` changes or refuses."""
+    sizes = pc.binary_length(ids)
+    has_invalid_size = pc.or_(pc.equal(sizes, 0), pc.greater(sizes, MAX_ID_BYTES))
+    if id_type in _CANONICAL_PATTERNS:
+        return pc.or_(has_invalid_size, pc.invert(_match_patterns(ids, [_CANONICAL_PATTERNS[id_type]])))
+    patterns = [*(() if is_verbatim else DAMAGE_PATTERNS.values()), *(_AUTO_PATTERNS if id_type == "auto" else ())]
+    if not patterns:
+        return has_invalid_size
+    # The commonest ids, which are numbers, need no regular expression.
+    if not pc.ascii_is_alnum(ids).false_count:
+        return pc.or_(has_invalid_size, _match_words(ids, NULL_MARKERS))
+    if len(ids) < MIN_VECTORIZED_ROW_COUNT:
+        return ids.is_valid()
+    return pc.or_(has_invalid_size, _match_patterns(ids, patterns))
+
+
+def _match_patterns(ids: pa.Array, patterns: list[str]) -> pa.Array:
+    return pc.match_substring_regex(ids, f"(?s)^(?:{'|'.join(patterns)})$")

@@ -1,0 +1,118 @@
+"""Decodes the JSON body of `POST /v1/records`."""
+
+import re
+from itertools import accumulate, pairwise
+from operator import attrgetter
+from typing import Annotated, Literal
+
+import msgspec
+import pyarrow as pa
+
+from expunge.api import MAX_INGEST_RECORDS, MAX_REVISION
+from expunge.config import EnsembleConfig
+from expunge.data.kernels.columns import get_contiguous_array
+from expunge.data.records.id_columns import find_rounded_ids
+from expunge.data.records.id_lists import ROUNDED_COLUMN_REASON
+from expunge.data.records.ids import ROUNDED_INTEGER_REASON, find_rounded_integers
+from expunge.data.records.json_limits import check_value_count
+from expunge.data.records.json_strings import decode_replacing_surrogates
+from expunge.data.records.schema import (
+    ID_FIELDS,
+    InvalidRecordError,
+    RecordChecks,
+    create_unused_input_error,
+    get_input_field,
+    get_unused_input_field,
+    validate_records,
+)
+from expunge.errors import InvalidInputError
+
+
+class JsonRecord(msgspec.Struct, forbid_unknown_fields=True, gc=False):
+    user_id: str | int
+    label: Literal[0, 1]
+    record_id: str | int | None = None
+    text: str | None = None
+    features: list[float] | None = None
+    created_at: str | None = None
+    revision: Annotated[int, msgspec.Meta(ge=0, le=MAX_REVISION)] | None = None
+
+
+class RecordsBody(msgspec.Struct, forbid_unknown_fields=True):
+    records: list[JsonRecord]
+    verbatim_ids: bool | None = None
+
+
+_JSON_DECODER = msgspec.json.Decoder(RecordsBody)
+_RECORD_ERROR = re.compile(r"(?P<reason>.*) - at `\$\.records\[(?P<row>\d+)\]\.?(?P<field>\w*).*`", re.DOTALL)
+_FIELD_IN_REASON = re.compile(r"field `(\w+)`")
+
+
+def _translate_decode_error(error: Exception) -> InvalidInputError:
+    match = _RECORD_ERROR.fullmatch(str(error))
+    if match is None:
+        return InvalidInputError(f"invalid request body: {error}")
+    named_field = _FIELD_IN_REASON.search(match["reason"])
+    field = match["field"] or (named_field[1] if named_field else "(record)")
+    return InvalidRecordError(int(match["row"]), field, "must be 0 or 1" if field == "label" else match["reason"])
+
+
+def decode_json_records(body: bytes, ensemble: EnsembleConfig) -> pa.Table:
+    """Return the validated records of a `POST /v1/records` body."""
+    return decode_json_bodies([body], ensemble)[0]
+
+
+def decode_json_bodies(bodies: list[bytes], ensemble: EnsembleConfig) -> list[pa.Table]:
+    """Like `decode_json_records` for each body, with one validation: its fixed cost is far above a record's.
+
+    An error does not say which body is invalid.
+    """
+    requests = [_decode_request(body, ensemble) for body in bodies]
+    if len({bool(request.verbatim_ids) for request in requests}) > 1:
+        raise InvalidInputError("the bodies differ in verbatim_ids")
+    records = [record for request in requests for record in request.records]
+    table = _validate_request(RecordsBody(records, requests[0].verbatim_ids), ensemble)
+    bounds = accumulate((len(request.records) for request in requests), initial=0)
+    tables = [table.slice(start, end - start) for start, end in pairwise(bounds)]
+    for request, request_table in zip(requests, tables, strict=True):
+        _check_request(request, request_table, ensemble)
+    return tables
+
+
+def _decode_request(body: bytes, ensemble: EnsembleConfig) -> RecordsBody:
+    check_value_count(body, MAX_INGEST_RECORDS * (len(JsonRecord.__struct_fields__) + ensemble.feature_count))
+    try:
+        return decode_replacing_surrogates(_JSON_DECODER.decode, body)
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise _translate_decode_error(error) from None
+
+
+def _validate_request(request: RecordsBody, ensemble: EnsembleConfig) -> pa.Table:
+    records, checks = request.records, RecordChecks(bool(request.verbatim_ids), refuses_future_dates=True)
+    if len(records) > MAX_INGEST_RECORDS:
+        raise InvalidInputError(f"a request may have at most {MAX_INGEST_RECORDS} records, not {len(records)}")
+    field = get_input_field(ensemble)
+    input_type = pa.large_list(pa.float64()) if ensemble.feature_count else pa.large_string()
+    record_ids = [None if record.record_id is None else str(record.record_id) for record in records]
+    columns = {
+        "user_id": pa.array([str(record.user_id) for record in records], pa.large_string()),
+        "record_id": pa.array(record_ids, pa.large_string()),
+        field: pa.array([getattr(record, field) for record in records], input_type),
+        "label": pa.array([record.label for record in records], pa.int8()),
+        "created_at": pa.array([record.created_at for record in records], pa.large_string()),
+    }
+    if any(revisions := [record.revision for record in records]):
+        columns["revision"] = pa.array(revisions, pa.int64())
+    return validate_records(pa.table(columns), ensemble, checks=checks)
+
+
+def _check_request(request: RecordsBody, table: pa.Table, ensemble: EnsembleConfig) -> None:
+    """Refuse what the conversion of `request` to `table` hides, and what the exact ids of another request hide."""
+    for row_index, value in enumerate(map(attrgetter(get_unused_input_field(ensemble)), request.records)):
+        if value is not None:
+            raise create_unused_input_error(row_index, ensemble)
+    for field in () if request.verbatim_ids else ID_FIELDS:
+        if row_indexes := find_rounded_integers(map(attrgetter(field), request.records)):
+            raise InvalidRecordError(row_indexes[0], field, ROUNDED_INTEGER_REASON)
+        if len(table) > 1 and (row_indexes := find_rounded_ids(get_contiguous_array(table[field]))):
+            raise InvalidRecordError(row_indexes[0], field, ROUNDED_COLUMN_REASON)

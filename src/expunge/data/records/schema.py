@@ -1,0 +1,340 @@
+"""The record schema, and the validation that every path into the cluster shares.
+
+A validated table has the record schema, followed by REVISION_FIELD if it may have a revision above 0.
+"""
+
+import re
+from collections.abc import Iterable
+from datetime import UTC, datetime, timedelta
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from expunge.api import MAX_REVISION, MAX_TEXT_BYTES
+from expunge.config import EnsembleConfig, IdType
+from expunge.data.kernels.columns import get_contiguous_array, get_microseconds, get_validity, is_string_column
+from expunge.data.records.column_types import UuidLayoutError, UuidOrderCheck, decode_column
+from expunge.data.records.id_columns import (
+    NULL_WORD_REVISION_REASON,
+    find_rounded_ids,
+    match_null_words,
+    normalize_id_column,
+)
+from expunge.data.records.id_lists import ROUNDED_COLUMN_REASON
+from expunge.errors import InvalidInputError
+
+TIMESTAMP_TYPE = pa.timestamp("us", "UTC")
+ID_FIELDS = ("user_id", "record_id")
+REVISION_FIELD = pa.field("revision", pa.int64())
+# pandas writes a column of integers with missing values as floats, which are exact only below this.
+_MAX_EXACT_FLOAT = 2**53
+_REVISION_PATTERN = r"^(\d{1,19}|\d{1,15}\.0+)$"
+_ISO_TIMESTAMP = re.compile(
+    r"\d{4}-?(?:\d\d-?\d\d|W\d\d-?\d)"
+    r"(?:[^\d+-]\d\d(?::?\d\d(?::?\d\d(?:[.,]\d+)?)?)? ?(?:Z|[+-]\d\d(?::?\d\d){0,2})?)?"
+)
+_EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
+_MICROSECOND = timedelta(microseconds=1)
+_MIN_MICROSECONDS = (datetime.min.replace(tzinfo=UTC) - _EPOCH) // _MICROSECOND
+_MAX_MICROSECONDS = (datetime.max.replace(tzinfo=UTC) - _EPOCH) // _MICROSECOND
+_MICROSECONDS_PER_UNIT = {"s": 1_000_000, "ms": 1000, "us": 1}
+# Every job retrains the slices after the one that it changes, so a slice in the future is retrained for each new
+# record until its date. This covers any time zone or skewed clock, and adds at most two slices of the default length.
+MAX_FUTURE_DAYS = 31
+
+
+class RecordChecks(NamedTuple):
+    """The checks that differ between entry points. A stored record stays valid, whatever its date."""
+
+    verbatim_ids: bool = False
+    refuses_future_dates: bool = False
+    # A cluster has accepted these records, so no row is a total, no id is a null word, and no record id is rounded.
+    is_export: bool = False
+
+
+DEFAULT_CHECKS = RecordChecks()
+
+
+class InvalidRecordError(InvalidInputError):
+    """One field of one record is invalid."""
+
+    def __init__(self, row_index: int, field: str, reason: str) -> None:
+        super().__init__(f"record {row_index}, field {field}: {reason}")
+        self.row_index = row_index
+        self.field = field
+        self.reason = reason
+
+
+def get_input_field(ensemble: EnsembleConfig) -> str:
+    """Return the name of the column that the model reads."""
+    return "features" if ensemble.feature_count else "text"
+
+
+def get_unused_input_field(ensemble: EnsembleConfig) -> str:
+    return "text" if ensemble.feature_count else "features"
+
+
+def create_unused_input_error(row_index: int, ensemble: EnsembleConfig) -> InvalidRecordError:
+    reason = f"would be lost, because this ensemble stores only `{get_input_field(ensemble)}`; leave it out"
+    return InvalidRecordError(row_index, get_unused_input_field(ensemble), reason)
+
+
+def get_record_schema(ensemble: EnsembleConfig) -> pa.Schema:
+    """Return the schema of validated records. Only `record_id` and `created_at` hold nulls."""
+    input_type = pa.list_(pa.float32(), ensemble.feature_count) if ensemble.feature_count else pa.large_string()
+    return pa.schema(
+        {
+            "user_id": pa.large_string(),
+            "record_id": pa.large_string(),
+            get_input_field(ensemble): input_type,
+            "label": pa.int8(),
+            "created_at": TIMESTAMP_TYPE,
+        }
+    )
+
+
+def get_revisions(table: pa.Table | pa.RecordBatch) -> np.ndarray:
+    """Return the revision (int64) of each row. It is 0 where `table` has none."""
+    if "revision" not in table.schema.names:
+        return np.zeros(table.num_rows, np.int64)
+    column = table["revision"]
+    return np.asarray(column.fill_null(0) if column.null_count else column)
+
+
+def add_revision_column(table: pa.Table | pa.RecordBatch) -> pa.Table:
+    has_column = "revision" in table.schema.names
+    return table if has_column else table.append_column(REVISION_FIELD, pa.array(get_revisions(table)))
+
+
+def select_record_columns(table: pa.Table, ensemble: EnsembleConfig) -> pa.Table:
+    """Return stored rows as a validated table."""
+    schema = get_record_schema(ensemble)
+    return _append_revisions(table.select(schema.names).cast(schema), get_revisions(table))
+
+
+def _append_revisions(records: pa.Table, revisions: np.ndarray) -> pa.Table:
+    return records.append_column(REVISION_FIELD, pa.array(revisions)) if revisions.any() else records
+
+
+def concatenate_records(tables: Iterable[pa.Table]) -> pa.Table:
+    """Concatenate one or more validated tables, of which only some may have REVISION_FIELD."""
+    tables = list(tables)
+    has_revisions = any("revision" in table.schema.names for table in tables)
+    return pa.concat_tables(map(add_revision_column, tables) if has_revisions else tables)
+
+
+def parse_iso_timestamp(text: str) -> datetime:
+    """Return the time of the upper-case ISO 8601 `text`, or raise ValueError.
+
+    `fromisoformat` alone accepts a digit or a sign between the date and the time, and ignores text after a fraction.
+    """
+    if not _ISO_TIMESTAMP.fullmatch(text):
+        raise ValueError("not an ISO 8601 timestamp")
+    return datetime.fromisoformat(text)
+
+
+def _parse_timestamp(text: str) -> int:
+    try:
+        value = parse_iso_timestamp(text.upper())
+    except ValueError:
+        reason = (
+            "is a database's zero date; leave it out" if text.startswith("0000-") else "must be an RFC 3339 timestamp"
+        )
+        raise InvalidInputError(reason) from None
+    return ((value if value.tzinfo else value.replace(tzinfo=UTC)) - _EPOCH) // _MICROSECOND
+
+
+def decode_field(column: pa.ChunkedArray, field: str, first_row: int = 0) -> pa.ChunkedArray:
+    """Apply `decode_column` to the well-formed `column`, or raise InvalidRecordError for the index `first_row`."""
+    uuid_check = UuidOrderCheck()
+    try:
+        chunks = [decode_column(chunk, uuid_check if field in ID_FIELDS else None) for chunk in column.chunks]
+        uuid_check.check_order()
+    except UuidLayoutError as error:
+        raise InvalidRecordError(first_row, field, str(error)) from None
+    except pa.ArrowInvalid:
+        reason = f"holds a fraction or invalid UTF-8, in a column of type {column.type}"
+        raise InvalidRecordError(first_row, field, reason) from None
+    return pa.chunked_array(chunks) if chunks else column
+
+
+class _Converter:
+    """Converts the columns of one table to the record schema, and collects the invalid rows."""
+
+    def __init__(self, table: pa.Table, ensemble: EnsembleConfig, first_row: int, checks: RecordChecks) -> None:
+        self._checks = checks
+        self._table = table
+        self._ensemble = ensemble
+        self._first_row = first_row
+        # Each item holds ascending row indexes, a field and a reason.
+        self.violations: list[tuple[np.ndarray, str, str]] = []
+
+    def convert_table(self) -> pa.Table:
+        schema = get_record_schema(self._ensemble)
+        if self._table.num_rows == 0:
+            return schema.empty_table()
+        columns = [
+            self._convert_ids("user_id", self._ensemble.user_id_type, is_required=True),
+            self._convert_ids("record_id", self._ensemble.record_id_type, is_required=False),
+            self._convert_features() if self._ensemble.feature_count else self._convert_texts(),
+            self._convert_labels(),
+            self._convert_timestamps(),
+        ]
+        records = pa.Table.from_arrays(columns, schema=schema)
+        if "revision" not in self._table.schema.names:
+            return records
+        return _append_revisions(records, self._convert_revisions(records["record_id"]))
+
+    def _reject_rows(self, is_invalid: pa.Array | np.ndarray, field: str, reason: str) -> None:
+        rows = np.flatnonzero(is_invalid.fill_null(False) if isinstance(is_invalid, pa.Array) else is_invalid)
+        if len(rows):
+            self.violations.append((rows, field, reason))
+
+    def _create_type_error(self, field: str, expected: str, array: pa.Array) -> InvalidRecordError:
+        return InvalidRecordError(self._first_row, field, f"must be {expected}, but the column type is {array.type}")
+
+    def _read_column(self, field: str, default_type: pa.DataType, *, is_required: bool) -> pa.Array:
+        """Return the column `field`, or nulls of `default_type` if the table has no values for it."""
+        indexes = self._table.schema.get_all_field_indices(field)
+        if len(indexes) > 1:
+            raise InvalidRecordError(self._first_row, field, "occurs in more than one column")
+        column = self._table.column(indexes[0]) if indexes else pa.chunked_array([pa.nulls(self._table.num_rows)])
+        try:
+            # The kernels trust offsets, which may come from the network.
+            column.validate(full=True)
+        except (pa.ArrowInvalid, pa.ArrowIndexError):
+            raise InvalidInputError(f"column {field} holds invalid UTF-8 or malformed Arrow data") from None
+        column = decode_field(column, field, self._first_row)
+        if is_string_column(column):
+            column = column.cast(pa.large_string())
+        if column.null_count == len(column):
+            column = pa.nulls(len(column), default_type)
+        array = get_contiguous_array(column)
+        if is_required and array.null_count:
+            self._reject_rows(array.is_null(), field, "is required")
+        return array
+
+    def _parse_timestamps(self, texts: pa.Array) -> pa.Array:
+        """A text that is no timestamp becomes null."""
+        values = []
+        for row, text in enumerate(texts.to_pylist()):
+            try:
+                values.append(None if text is None else _parse_timestamp(text))
+            except InvalidInputError as error:
+                self.violations.append((np.array([row]), "created_at", str(error)))
+                values.append(None)
+        return pa.array(values, TIMESTAMP_TYPE)
+
+    def _convert_ids(self, field: str, id_type: IdType, *, is_required: bool) -> pa.Array:
+        array = self._read_column(field, pa.large_string(), is_required=is_required)
+        if not (is_string_column(array) or pa.types.is_integer(array.type)):
+            raise self._create_type_error(field, "a string or an integer", array)
+        texts = array.cast(pa.large_string())
+        if not is_required and (is_empty := pc.equal(texts, "")).true_count:
+            texts = pc.if_else(is_empty, None, texts)
+        ids, refused_rows = normalize_id_column(texts, id_type, is_verbatim=self._checks.verbatim_ids)
+        self.violations += [(rows, field, reason) for reason, rows in refused_rows.items()]
+        is_exported_record_id = self._checks.is_export and field == "record_id"
+        if not (self._checks.verbatim_ids or is_exported_record_id) and (rounded_rows := find_rounded_ids(texts)):
+            self.violations.append((np.array(rounded_rows), field, ROUNDED_COLUMN_REASON))
+        return ids
+
+    def _convert_texts(self) -> pa.Array:
+        array = self._read_column("text", pa.large_string(), is_required=True)
+        if not is_string_column(array):
+            raise self._create_type_error("text", "a string", array)
+        is_too_long = pc.greater(pc.binary_length(array), MAX_TEXT_BYTES)
+        self._reject_rows(is_too_long, "text", f"must have at most {MAX_TEXT_BYTES} bytes")
+        return array
+
+    def _convert_features(self) -> pa.Array:
+        feature_count = self._ensemble.feature_count
+        array = self._read_column("features", pa.list_(pa.float32()), is_required=True)
+        is_list = isinstance(array.type, pa.ListType | pa.LargeListType | pa.FixedSizeListType)
+        if not is_list or not (
+            pa.types.is_floating(array.type.value_type) or pa.types.is_integer(array.type.value_type)
+        ):
+            raise self._create_type_error("features", "a list of numbers", array)
+        has_length = np.asarray(pc.equal(pc.list_value_length(array), feature_count).fill_null(False))
+        self._reject_rows(~has_length & get_validity(array), "features", f"must have {feature_count} values")
+        values = np.zeros((len(array), feature_count), np.float32)
+        flat_values = array.filter(has_length).flatten().cast(pa.float32(), safe=False)
+        values[has_length] = np.asarray(flat_values).reshape(-1, feature_count)
+        self._reject_rows(~np.isfinite(values).all(axis=1), "features", "must hold finite float32 values")
+        return pa.FixedSizeListArray.from_arrays(values.reshape(-1), feature_count)
+
+    def _convert_labels(self) -> pa.Array:
+        array = self._read_column("label", pa.int8(), is_required=True)
+        if not (pa.types.is_integer(array.type) or pa.types.is_floating(array.type) or array.type == pa.bool_()):
+            raise self._create_type_error("label", "0 or 1", array)
+        values = np.asarray(array.cast(pa.float64(), safe=False).fill_null(0))
+        self._reject_rows((values != 0) & (values != 1), "label", "must be 0 or 1")
+        return pa.array((values == 1).view(np.int8))
+
+    def _convert_revisions(self, record_ids: pa.ChunkedArray) -> np.ndarray:
+        array = self._read_column("revision", pa.int64(), is_required=False)
+        if is_string_column(array):
+            texts = pc.replace_substring_regex(pc.utf8_trim_whitespace(array.fill_null("")), "^$", "0")
+            texts = pc.if_else(pc.match_substring_regex(texts, _REVISION_PATTERN), texts, str(MAX_REVISION + 1))
+            array = pc.replace_substring_regex(texts, r"\.0+$", "").cast(pa.uint64())
+        elif not (pa.types.is_integer(array.type) or array.type == pa.float64()):
+            raise self._create_type_error("revision", "an integer", array)
+        values = np.asarray(array.fill_null(0))
+        is_valid = (values >= 0) & (values <= MAX_REVISION)
+        if array.type == pa.float64():
+            is_valid &= (values < _MAX_EXACT_FLOAT) & (values == np.floor(values))
+        self._reject_rows(~is_valid, "revision", f"must be an integer from 0 to {MAX_REVISION}")
+        revisions = np.where(is_valid, values, 0).astype(np.int64)
+        self._reject_rows((revisions > 0) & ~get_validity(record_ids), "revision", "needs a record_id if it is above 0")
+        if not self._checks.verbatim_ids:
+            self._reject_rows((revisions > 0) & match_null_words(record_ids), "record_id", NULL_WORD_REVISION_REASON)
+        return revisions
+
+    def _convert_timestamps(self) -> pa.Array:
+        array = self._read_column("created_at", TIMESTAMP_TYPE, is_required=False)
+        if is_string_column(array):
+            array = self._parse_timestamps(array)
+        elif pa.types.is_date(array.type):
+            array = array.cast(pa.timestamp("ms"))
+        elif not pa.types.is_timestamp(array.type):
+            raise self._create_type_error("created_at", "a timestamp", array)
+        values, unit = get_microseconds(array), array.type.unit
+        if unit == "ns":
+            values, unit = values // 1000, "us"
+        scale = _MICROSECONDS_PER_UNIT[unit]
+        is_out_of_range = (values < _MIN_MICROSECONDS // scale) | (values > _MAX_MICROSECONDS // scale)
+        self._reject_rows(is_out_of_range, "created_at", "must lie in the years 1 to 9999")
+        if self._checks.refuses_future_dates:
+            max_microseconds = (datetime.now(UTC) + timedelta(MAX_FUTURE_DAYS) - _EPOCH) // _MICROSECOND
+            reason = f"is more than {MAX_FUTURE_DAYS} days in the future; correct the date, or leave it out"
+            self._reject_rows(values > max_microseconds // scale, "created_at", reason)
+        return pa.array(values * scale, TIMESTAMP_TYPE, mask=~get_validity(array) if array.null_count else None)
+
+
+def validate_records(
+    table: pa.Table, ensemble: EnsembleConfig, first_row: int = 0, checks: RecordChecks = DEFAULT_CHECKS
+) -> pa.Table:
+    """Return `table` in the record schema with canonical ids, or raise InvalidRecordError for its first invalid row.
+
+    Other columns are dropped. `first_row` is the index that errors report for row 0.
+    """
+    converter = _Converter(table, ensemble, first_row, checks)
+    records = converter.convert_table()
+    if converter.violations:
+        rows, field, reason = min(converter.violations, key=lambda violation: int(violation[0][0]))
+        raise InvalidRecordError(first_row + int(rows[0]), field, reason)
+    return records
+
+
+def find_invalid_rows(
+    table: pa.Table, ensemble: EnsembleConfig, checks: RecordChecks = DEFAULT_CHECKS
+) -> dict[int, tuple[str, str]]:
+    """Return the first invalid field of each invalid row, with the reason. A column of the wrong type still raises."""
+    converter = _Converter(table, ensemble, 0, checks)
+    converter.convert_table()
+    invalid_rows = {
+        row: (field, reason) for rows, field, reason in reversed(converter.violations) for row in rows.tolist()
+    }
+    return dict(sorted(invalid_rows.items()))

@@ -1,0 +1,1 @@
+"""Keyed hashes of erased users and records, and their indexes."""

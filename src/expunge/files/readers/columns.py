@@ -1,0 +1,209 @@
+"""Finds the columns of a file that hold each record field."""
+
+import re
+from collections.abc import Collection, Sequence
+
+from expunge.config import EnsembleConfig
+from expunge.data.records.retention_dates import UNDATED_COLUMN
+from expunge.data.records.schema import get_input_field
+from expunge.data.records.spreadsheet_cells import ESCAPE_COLUMN
+from expunge.errors import InvalidInputError
+from expunge.files.readers.blocks import MARKER_PREFIX
+from expunge.files.readers.deletions import may_mark_deletions
+from expunge.files.record_mapping import RecordMapping
+
+# These names are only suggested in errors, never applied: a wrong user id column would make erasures miss.
+SIMILAR_NAMES = {
+    "user_id": ("user", "uid", "author", "authorid", "account", "accountid", "sender", "senderid", "username"),
+    "text": ("tweet", "message", "body", "content", "comment", "commenttext", "post", "sms"),
+    "features": ("embedding", "embeddings", "vector"),
+    "label": ("class", "target", "category", "spam", "isspam", "toxic", "y"),
+}
+_MAX_LISTED_COLUMNS = 20
+ESCAPE_MARKER = MARKER_PREFIX + ESCAPE_COLUMN
+UNDATED_MARKER = MARKER_PREFIX + UNDATED_COLUMN
+_EXPORT_MARKERS = {ESCAPE_MARKER: ESCAPE_COLUMN, UNDATED_MARKER: UNDATED_COLUMN}
+
+
+class ColumnFinder:
+    def __init__(
+        self,
+        ensemble: EnsembleConfig,
+        mapping: RecordMapping,
+        *,
+        has_positions: bool = True,
+        partition_names: Sequence[str] = (),
+    ) -> None:
+        """Without `has_positions`, flags select by name only: the keys of JSON objects may differ in order.
+
+        `partition_names` are the columns in the names of the file's directories.
+        """
+        self._has_positions = has_positions
+        self._mapping = mapping
+        # Record field -> the columns that flags name for it.
+        self._selectors: dict[str, list[str]] = {}
+        self._required_fields = ["user_id", get_input_field(ensemble), "label"]
+        self._fields = [*self._required_fields, "record_id", "created_at"]
+        if mapping.revision_column != "":
+            self._fields.append("revision")
+        for field in self._fields:
+            selector = mapping.feature_columns if field == "features" else getattr(mapping, f"{field}_column")
+            if selector is not None:
+                self._selectors[field] = selector.split(",") if field == "features" else [selector]
+        # Record field -> the partition that holds it, unless the file has such a column.
+        self.partitions = {
+            field: partition_names[index]
+            for field in self._fields
+            for index in _match_name(partition_names, ",".join(self._selectors.get(field, [field])))
+        }
+
+    def find_columns(
+        self, names: Sequence[str], *, is_partial: bool = False, may_be_record: bool = False
+    ) -> dict[str, list[int]]:
+        """Return record field or marker -> indexes into `names`.
+
+        Unless `is_partial`, a missing required column is an error.
+        With `may_be_record`, `names` may be a user's id and text, so the error does not list them.
+        """
+        if not is_partial and (missing_fields := self.find_missing_fields(names)):
+            message = _describe_missing_fields(names, missing_fields, self._has_positions)
+            if "user_id" in missing_fields and self._has_positions and not self._mapping.no_header:
+                message += _describe_pandas_index(names)
+            if may_be_record:
+                message += " If the file has no header, add --no-header."
+            # The keys of a JSON object may be user ids.
+            elif self._has_positions or count_known_names(names):
+                message += f" The columns are: {_format_names(names, self._has_positions)}"
+            raise InvalidInputError(message)
+        columns, numeric_matches = {}, self._match_numeric_selectors(names)
+        for field in self._fields:
+            matches = self._match_field(names, field)
+            for index, selector in enumerate(self._selectors.get(field, ())):
+                matches[index] = numeric_matches.get(selector, matches[index])
+            if any(len(indexes) > 1 for indexes in matches):
+                raise InvalidInputError(f"several columns match {field}; choose one with {_get_flag(field)}")
+            if all(matches):
+                columns[field] = [indexes[0] for indexes in matches]
+        used_indexes = {index for indexes in columns.values() for index in indexes}
+        for index, name in enumerate(names):
+            if index not in used_indexes and self.is_marker(name):
+                columns.setdefault(get_marker_key(name), []).append(index)
+        return columns
+
+    def is_marker(self, name: str) -> bool:
+        if get_marker_key(name) in _EXPORT_MARKERS:
+            return True
+        is_pandas_index = not (name or self._mapping.no_header)
+        return not (self._mapping.keep_deleted_rows or is_pandas_index) and may_mark_deletions(name)
+
+    def find_missing_fields(self, names: Sequence[str]) -> list[str]:
+        """Return the fields that are required or named by a flag, and that `names` lack."""
+        return [
+            field
+            for field in self._fields
+            if (field in self._required_fields or field in self._selectors)
+            and field not in self.partitions
+            and not all(self._match_field(names, field))
+        ]
+
+    def _match_numeric_selectors(self, names: Sequence[str]) -> dict[str, list[int]]:
+        if not self._has_positions:
+            return {}
+        selectors = [selector for field in self._fields for selector in self._selectors.get(field, [field])]
+        named_indexes = {index for item in selectors if not item.isdecimal() for index in _match_name(names, item)}
+        return resolve_numeric_selectors(names, list(filter(str.isdecimal, selectors)), named_indexes)
+
+    def _match_field(self, names: Sequence[str], field: str) -> list[list[int]]:
+        if field in self._selectors:
+            return [match_selector(names, selector, self._has_positions) for selector in self._selectors[field]]
+        return [_match_name(names, field)]
+
+
+def get_marker_key(name: str) -> str:
+    return next((key for key, column in _EXPORT_MARKERS.items() if _match_name([name], column)), MARKER_PREFIX + name)
+
+
+def list_ignored_columns(names: Sequence[str], columns: dict[str, list[int]]) -> list[str]:
+    """Return the `names` that the result `columns` of `find_columns` does not use."""
+    fields = (field for field in columns if field in _EXPORT_MARKERS or MARKER_PREFIX not in field)
+    used_indexes = {index for field in fields for index in columns[field]}
+    return [name or f"column {index + 1}" for index, name in enumerate(names) if index not in used_indexes]
+
+
+def count_known_names(names: Sequence[str]) -> int:
+    """Return how many of `names` are usual column names. A row without any may be data."""
+    known_names = {normalize_name(name) for field, similar in SIMILAR_NAMES.items() for name in (field, *similar)}
+    # "spam" and "y" are label values too.
+    return len((known_names - {"spam", "toxic", "y"}).intersection(map(normalize_name, names)))
+
+
+def normalize_name(name: str) -> str:
+    return re.sub(r"[\s_\-\ufeff]", "", name.casefold())
+
+
+def _match_name(names: Sequence[str], expected_name: str) -> list[int]:
+    return [index for index, name in enumerate(names) if normalize_name(name) == normalize_name(expected_name)]
+
+
+def match_selector(names: Sequence[str], selector: str, has_positions: bool = True) -> list[int]:
+    """Match by exact name, then by name without case and separators, then by position."""
+    if selector in names:
+        return [index for index, name in enumerate(names) if name == selector]
+    indexes = _match_name(names, selector)
+    if has_positions and not indexes and selector.isdecimal() and 1 <= int(selector) <= len(names):
+        return [int(selector) - 1]
+    return indexes
+
+
+def resolve_numeric_selectors(
+    names: Sequence[str], selectors: Sequence[str], used_indexes: Collection[int] = ()
+) -> dict[str, list[int]]:
+    """Return the columns that match each of the decimal `selectors`, which are all headings or all positions.
+
+    A position is not one of `used_indexes`. If only a mixture fits, each selector must have one reading.
+    """
+    by_name = {item: indexes for item in selectors if (indexes := match_selector(names, item, has_positions=False))}
+    free_indexes = set(range(len(names))).difference(used_indexes)
+    by_position = {item: [int(item) - 1] for item in selectors if int(item) - 1 in free_indexes}
+    complete_readings = [reading for reading in (by_name, by_position) if reading.keys() == set(selectors)]
+    if len(complete_readings) == 1:
+        return complete_readings[0]
+    for selector, indexes in by_name.items():
+        if by_position.get(selector, indexes) != indexes:
+            raise InvalidInputError(
+                f"{selector} is both a position and the heading of column {indexes[0] + 1}. Give each position with a"
+                f" leading zero, as in 0{selector} or 0{indexes[0] + 1}, or add --no-header if the file has no header"
+            )
+    return by_position | by_name
+
+
+def _get_flag(field: str) -> str:
+    return "--feature-columns" if field == "features" else f"--{field.replace('_', '-')}-column"
+
+
+def _describe_missing_fields(names: Sequence[str], missing_fields: list[str], has_positions: bool) -> str:
+    flags = []
+    for field in missing_fields:
+        similar_names = [name for name in names if normalize_name(name) in SIMILAR_NAMES.get(field, ())]
+        flags.append(
+            f"{_get_flag(field)} {similar_names[0] if similar_names and count_known_names(names) else 'COLUMN'}"
+        )
+    selector_kinds = "a name, or a position from 1" if has_positions else "a name"
+    message = f"no column for {', '.join(missing_fields)}. Give {' '.join(flags)} ({selector_kinds})."
+    if "label" in missing_fields:
+        message += " For labels other than 0 and 1, add --positive-labels A,B --negative-labels C."
+    return message
+
+
+def _describe_pandas_index(names: Sequence[str]) -> str:
+    for position, name in enumerate(names, 1):
+        if name in ("__index_level_0__", "Unnamed: 0") or (position == 1 and not name):
+            return f" If the pandas index in column {position} holds the user ids, give --user-id-column {position}."
+    return ""
+
+
+def _format_names(names: Sequence[str], has_positions: bool) -> str:
+    listed_names = [name or "(unnamed)" for name in names[:_MAX_LISTED_COLUMNS]]
+    if has_positions:
+        listed_names = [f"{position} {name}" for position, name in enumerate(listed_names, 1)]
+    return ", ".join(listed_names) + ", ..." * (len(names) > _MAX_LISTED_COLUMNS)

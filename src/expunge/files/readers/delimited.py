@@ -1,0 +1,271 @@
+"""CSV and TSV files. Every cell is read as a string, so no id is ever reinterpreted as a number or a null."""
+
+import codecs
+import csv
+import re
+from collections.abc import Iterable, Iterator
+from contextlib import suppress
+from dataclasses import dataclass
+from functools import partial
+from itertools import islice
+from pathlib import Path
+from typing import TYPE_CHECKING, NamedTuple
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.csv
+from numpy.typing import NDArray
+
+from expunge.api import MAX_TEXT_BYTES
+from expunge.errors import InvalidInputError
+from expunge.files.readers.blocks import BLOCK_BYTES, BlockParser, ParsedBlock, RejectedRow
+from expunge.files.readers.columns import ColumnFinder, count_known_names, list_ignored_columns, normalize_name
+from expunge.files.readers.delimited_rows import END_OFFSET, FIELD_COUNT, NEXT_LINE_INDEX, scan_rows
+from expunge.files.readers.escapes import has_export_columns, has_export_dialect
+from expunge.files.readers.text_files import ENCODING_ADVICE, MAX_ROW_BYTES, open_text_file
+from expunge.files.readers.values import LabelConverter
+from expunge.files.record_mapping import RecordMapping
+
+if TYPE_CHECKING:
+    from _csv import Reader
+
+_DELIMITERS = ",\t;|"
+_HEADER_SEARCH_BYTES = 1024**2
+_MAX_TITLE_LINES = 50
+# Two of their headings identify a second header.
+_HEADING_FIELDS = ("user_id", "record_id", "text", "label")
+_QUOTING_ADVICE = 'write a quote inside a quoted field as "", or give --no-quoting if quotes are ordinary text'
+_ESCAPE_ADVICE = 'the file has the backslash escape \\", as Spark writes it; give --backslash-escapes'
+# Programs often write these formats without any quoting, unlike CSV.
+_UNQUOTED_DELIMITERS = "\t|"
+
+
+class _Header(NamedTuple):
+    names: list[str]
+    delimiter: str
+    # The lines before the first record.
+    line_count: int
+
+
+@dataclass(frozen=True)
+class _Layout:
+    header: _Header
+    columns: dict[str, list[int]]
+    mapping: RecordMapping
+    has_export_dialect: bool
+
+
+def split_delimited_file(path: Path, finder: ColumnFinder, mapping: RecordMapping) -> Iterator[BlockParser]:
+    if mapping.no_quoting and (mapping.backslash_escapes or mapping.multiline_quotes):
+        raise InvalidInputError("--no-quoting excludes --backslash-escapes and --multiline-quotes")
+    with open_text_file(path, mapping.encoding) as stream:
+        head = stream.read(_HEADER_SEARCH_BYTES)
+        data = head.removeprefix(codecs.BOM_UTF8)
+        lines = data.splitlines(keepends=True)
+        header = _find_header(lines, finder, mapping)
+        layout = _Layout(
+            header, finder.find_columns(header.names, may_be_record=True), mapping, has_export_dialect(head)
+        )
+        _check_title(lines[: header.line_count], layout)
+        data = data[sum(map(len, lines[: header.line_count])) :]
+        line_number = header.line_count + 1
+        is_last_block = False
+        while not is_last_block:
+            new_data = stream.read(BLOCK_BYTES)
+            is_last_block = not new_data
+            data += new_data or b"\n"
+            rows, is_malformed = scan_rows(
+                np.frombuffer(data, np.uint8), ord(header.delimiter), not mapping.no_quoting, mapping.backslash_escapes
+            )
+            if len(rows):
+                yield partial(_parse_block, layout, data, rows, line_number)
+                data = data[rows[-1, END_OFFSET] :]
+                line_number += int(rows[-1, NEXT_LINE_INDEX])
+            if is_malformed or (is_last_block and data):
+                has_escape = not mapping.backslash_escapes and b'\\"' in data[:MAX_TEXT_BYTES]
+                advice = _ESCAPE_ADVICE if has_escape else _QUOTING_ADVICE
+                raise InvalidInputError(f"row at line {line_number}: a quoted field is not closed; {advice}")
+            if len(data) > MAX_ROW_BYTES:
+                raise InvalidInputError(
+                    f"row at line {line_number}: longer than {MAX_ROW_BYTES} bytes; check its quotes"
+                )
+
+
+def _find_header(lines: list[bytes], finder: ColumnFinder, mapping: RecordMapping) -> _Header:
+    """Return the first row that has all columns under some delimiter, or else the row that is most like a header."""
+    delimiters = _DELIMITERS if mapping.delimiter is None else mapping.delimiter.replace(r"\t", "\t")
+    if mapping.delimiter is not None and (len(delimiters.encode()) != 1 or delimiters in '"\r\n'):
+        raise InvalidInputError("--delimiter must be one ASCII character other than a quote or a line break")
+    candidates = []
+    for line_index in range(min(len(lines), _MAX_TITLE_LINES)):
+        line_candidates = []
+        for delimiter in delimiters:
+            reader = _create_reader(islice(lines, line_index, None), delimiter, mapping)
+            try:
+                names = next(reader)
+            except UnicodeDecodeError:
+                raise InvalidInputError(f"line {line_index + reader.line_num + 1}: {ENCODING_ADVICE}") from None
+            except csv.Error:
+                continue  # A field beyond the module's size limit is no column name.
+            if not "".join(names).strip():
+                break
+            if not mapping.no_header:
+                line_candidates.append(_Header(names, delimiter, line_index + reader.line_num))
+            else:
+                line_candidates.append(_Header([""] * len(names), delimiter, 0))
+        matches = [header for header in line_candidates if not finder.find_missing_fields(header.names)]
+        if len(matches) > 1:
+            raise InvalidInputError(f"line {line_index + 1} fits several field separators; give --delimiter")
+        if matches:
+            return matches[0]
+        candidates += line_candidates
+    if not candidates:
+        raise InvalidInputError("the file is empty")
+    return max(candidates, key=lambda header: count_known_names(header.names))
+
+
+def _create_reader(lines: Iterable[bytes], delimiter: str, mapping: RecordMapping) -> "Reader":
+    text_lines = (line.decode() for line in lines)
+    return csv.reader(
+        text_lines, delimiter=delimiter, quoting=csv.QUOTE_NONE if mapping.no_quoting else csv.QUOTE_MINIMAL
+    )
+
+
+def _check_title(lines: list[bytes], layout: _Layout) -> None:
+    """Refuse a record among `lines`, which end with the header and are skipped. A sorted file may have some."""
+    labels, label_indexes = LabelConverter(layout.mapping), layout.columns.get("label", [])
+    names, id_selector = layout.header.names, layout.mapping.user_id_column or ""
+    # Positions match any row. pandas numbers unnamed columns from 0.
+    is_known_header = count_known_names(names) or names == list(map(str, range(len(names))))
+    may_be_record = lines and id_selector.isdecimal() and not is_known_header
+    if may_be_record and any(labels.is_valid_label(names[index]) for index in label_indexes):
+        raise InvalidInputError(
+            f"line {len(lines)} has a valid label, but would be skipped as the header; add --no-header if it is a"
+            " record, or else give --user-id-column by name"
+        )
+    for line_index in range(len(lines) - 1):
+        with suppress(csv.Error):
+            cells = next(_create_reader(lines[line_index:], layout.header.delimiter, layout.mapping))
+            if len(cells) == len(layout.header.names) and all(
+                labels.is_valid_label(cells[index]) for index in label_indexes
+            ):
+                raise InvalidInputError(
+                    f"line {line_index + 1} is a record, but the header is at line {len(lines)}; put it first"
+                )
+
+
+def _parse_block(layout: _Layout, data: bytes, rows: NDArray[np.int64], first_line_number: int) -> ParsedBlock:
+    column_count = len(layout.header.names)
+    line_numbers = first_line_number + np.concatenate(([0], rows[:-1, NEXT_LINE_INDEX]))
+    offsets = np.concatenate(([0], rows[:, END_OFFSET]))
+    row_texts = pa.LargeStringArray.from_buffers(len(rows), pa.py_buffer(offsets), pa.py_buffer(data))
+    _check_encoding(row_texts, data, first_line_number)
+    if layout.header.delimiter in _UNQUOTED_DELIMITERS and not layout.mapping.multiline_quotes:
+        is_multiline = np.diff(rows[:, NEXT_LINE_INDEX], prepend=0) > 1
+        _check_multiline_rows(row_texts.filter(is_multiline), line_numbers[is_multiline], layout.header)
+    _check_no_reordered_header(row_texts, line_numbers, layout)
+    field_counts = rows[:, FIELD_COUNT]
+    is_complete = field_counts == column_count
+    malformed_rows = [
+        RejectedRow(
+            int(line_numbers[index]),
+            "",
+            f"has {field_counts[index]} fields, expected {column_count}",
+            row_texts[index].as_py().rstrip("\r\n"),
+        )
+        for index in np.flatnonzero(~is_complete & (field_counts > 0))
+    ]
+    if not is_complete.any():
+        return ParsedBlock({}, line_numbers[:0], malformed_rows)
+    if not is_complete.all():
+        row_texts = row_texts.filter(is_complete)
+    used_names = list({f"f{index}" for indexes in layout.columns.values() for index in indexes})
+    content = row_texts.buffers()[2][: np.diff(offsets)[is_complete].sum()]
+    if content[:3].to_pybytes() == codecs.BOM_UTF8:
+        # Arrow would remove it, unlike `scan_rows`, and take a following quote for the start of a quoted field.
+        content = pa.py_buffer(b"\n" + content.to_pybytes())
+    has_escapes = layout.mapping.backslash_escapes
+    table = pyarrow.csv.read_csv(
+        _escape_unquoted_backslashes(content, layout.header.delimiter) if has_escapes else content,
+        pyarrow.csv.ReadOptions(use_threads=False, block_size=len(data) + 1, autogenerate_column_names=True),
+        pyarrow.csv.ParseOptions(
+            delimiter=layout.header.delimiter,
+            quote_char=False if layout.mapping.no_quoting else '"',
+            escape_char="\\" if has_escapes else False,
+            newlines_in_values=True,
+        ),
+        pyarrow.csv.ConvertOptions(
+            check_utf8=False, include_columns=used_names, column_types=dict.fromkeys(used_names, pa.large_string())
+        ),
+    )
+    columns = {
+        field: [table[f"f{index}"].combine_chunks() for index in indexes] for field, indexes in layout.columns.items()
+    }
+    return ParsedBlock(
+        columns,
+        line_numbers[is_complete],
+        malformed_rows,
+        list_ignored_columns(layout.header.names, layout.columns),
+        has_export_columns=has_export_columns(layout.header.names),
+        has_export_dialect=layout.has_export_dialect,
+    )
+
+
+def _check_encoding(row_texts: pa.Array, data: bytes, first_line_number: int) -> None:
+    try:
+        row_texts.validate(full=True)
+    except pa.ArrowInvalid:
+        try:
+            data.decode()
+        except UnicodeDecodeError as error:
+            line_number = first_line_number + len(data[: error.start + 1].splitlines()) - 1
+            raise InvalidInputError(f"line {line_number}: {ENCODING_ADVICE}") from None
+        raise
+
+
+def _check_no_reordered_header(row_texts: pa.Array, line_numbers: NDArray[np.int64], layout: _Layout) -> None:
+    """Refuse the header of a joined file with another column order. Its records may be valid in both orders."""
+    names, delimiter = layout.header.names, layout.header.delimiter
+    indexes = [index for field in _HEADING_FIELDS for index in layout.columns.get(field, ())]
+    headings = {normalize_name(names[index]): index for index in indexes if any(map(str.isalpha, names[index]))}
+    if len(headings) < 2:
+        return
+    any_heading = "|".join("[ _-]*".join(rf"\x{{{ord(item):x}}}" for item in heading) for heading in headings)
+    cell, separator = rf'[\x{{feff}} "]*({any_heading})[\s"]*', rf"\x{{{ord(delimiter):x}}}"
+    pattern = rf"(?i)(^|{separator}){cell}({separator}.*)?{separator}{cell}({separator}|$)"
+    labels = LabelConverter(layout.mapping)
+    for row_index in np.flatnonzero(pc.match_substring_regex(row_texts, pattern)):
+        lines = row_texts[row_index].as_py().encode().removeprefix(codecs.BOM_UTF8).splitlines(keepends=True)
+        with suppress(csv.Error):
+            # Without a final line break, the first file's last row precedes the header.
+            cells = next(_create_reader(lines, delimiter, layout.mapping))[-len(names) :]
+            if len(cells) < len(names) or not all(any(map(str.isalpha, cells[index])) for index in indexes):
+                continue
+            positions = {name: index for index, name in enumerate(map(normalize_name, cells)) if name in headings}
+            is_record = any(labels.is_valid_label(cells[index]) for index in layout.columns.get("label", ()))
+            if not is_record and len(positions) > 1 and not positions.items() <= headings.items():
+                raise InvalidInputError(
+                    f"line {line_numbers[row_index]} is a header with another column order; import each table as a"
+                    " file of its own"
+                )
+
+
+def _check_multiline_rows(row_texts: pa.Array, line_numbers: NDArray[np.int64], header: _Header) -> None:
+    """Refuse a row of several lines that are also complete rows if quotes are ordinary text.
+
+    One user's opening quote and another's closing quote would store the rows between them as the first user's text.
+    """
+    for text, line_number in zip(row_texts.to_pylist(), line_numbers, strict=True):
+        lines = re.split(r"[\r\n]+", text.rstrip("\r\n"))
+        if all(line.count(header.delimiter) >= len(header.names) - 1 for line in lines):
+            raise InvalidInputError(
+                f"row at line {line_number}: a quoted field spans {len(lines)} lines that each look like a row; give"
+                " --no-quoting if quotes are ordinary text, or --multiline-quotes if these lines are one text"
+            )
+
+
+def _escape_unquoted_backslashes(data: pa.Buffer, delimiter: str) -> pa.Buffer:
+    """Arrow removes an escape character from unquoted fields too, where Spark writes a backslash as it is."""
+    quoted_field = rb'(?<![^\r\n%b])"(?:[^"\\]++|\\.|"")*+"' % re.escape(delimiter.encode())
+    return pa.py_buffer(re.sub(rb"(?s)(%b)|(\\)" % quoted_field, rb"\1\2\2", data.to_pybytes()))

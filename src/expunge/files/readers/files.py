@@ -1,0 +1,319 @@
+"""Reads a record file of any format as blocks of validated records."""
+
+import json
+from collections.abc import Iterator
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from expunge.config import EnsembleConfig
+from expunge.data.kernels.columns import is_string_column
+from expunge.data.kernels.parallel import map_in_threads
+from expunge.data.records.column_types import UuidLayoutError, decode_column
+from expunge.data.records.id_columns import NULL_WORD_REASON
+from expunge.data.records.schema import (
+    ID_FIELDS,
+    REVISION_FIELD,
+    InvalidRecordError,
+    RecordChecks,
+    find_invalid_rows,
+    get_record_schema,
+    validate_records,
+)
+from expunge.errors import InvalidInputError
+from expunge.files.lists.request_tables import TOTAL_LABEL
+from expunge.files.readers.blocks import (
+    MARKER_PREFIX,
+    BlockParser,
+    ParsedBlock,
+    RecordBlock,
+    RejectedRow,
+    RowCheck,
+    RowErrors,
+)
+from expunge.files.readers.columns import ESCAPE_MARKER, UNDATED_MARKER, ColumnFinder, get_marker_key
+from expunge.files.readers.datasets import list_record_files, read_partition_values
+from expunge.files.readers.dates import convert_dates
+from expunge.files.readers.deletions import find_deleted_row
+from expunge.files.readers.escapes import remove_escapes
+from expunge.files.readers.exports import is_parquet_export, is_user_export
+from expunge.files.readers.formats import get_file_format
+from expunge.files.readers.input_checks import FileChecks, InputChecks
+from expunge.files.readers.json_lines import split_json_lines_file
+from expunge.files.readers.null_words import IdScan, NullWordFinder
+from expunge.files.readers.parquet import split_parquet_file
+from expunge.files.readers.rounded_columns import RoundedColumnCheck
+from expunge.files.readers.values import NULL_SPELLINGS, LabelConverter, convert_features
+from expunge.files.record_mapping import RecordMapping
+
+_TOTAL_REASON = "the row looks like a spreadsheet's total; delete it"
+
+
+def read_records(path: Path, ensemble: EnsembleConfig, mapping: RecordMapping | None = None) -> Iterator[pa.Table]:
+    """Yield the records of the file or directory `path` in order. The first invalid row raises InvalidInputError."""
+    paths, mapping = dict.fromkeys(list_record_files(path), path), mapping or RecordMapping()
+    input_checks = create_input_checks(paths, ensemble, mapping)
+    for file_path in paths:
+        for block in read_blocks(file_path, ensemble, mapping, root=path, input_checks=input_checks):
+            if block.rejected_rows:
+                raise InvalidInputError(f"{file_path}: {block.describe_rejection(block.rejected_rows[0])}")
+            if len(block.records):
+                yield block.records
+    input_checks.check_files()
+
+
+def create_input_checks(paths: dict[Path, Path], ensemble: EnsembleConfig, mapping: RecordMapping) -> InputChecks:
+    """`paths` maps each file of the input to the argument under which it was found."""
+    return InputChecks(IdScan(partial(_parse_files, paths, ensemble, mapping)) if len(paths) > 1 else None)
+
+
+def read_blocks(
+    path: Path,
+    ensemble: EnsembleConfig,
+    mapping: RecordMapping,
+    *,
+    root: Path | None = None,
+    refuses_future_dates: bool = False,
+    check_rows: RowCheck = lambda records: {},
+    input_checks: InputChecks | None = None,
+) -> Iterator[RecordBlock]:
+    """Yield the valid and the invalid rows of `path`. Only a fault of the whole file raises InvalidInputError.
+
+    A caller that reads several files passes one `input_checks`, and calls its `check_files` after the last one.
+    """
+    labels, own_checks = LabelConverter(mapping), InputChecks()
+    file_checks = (input_checks or own_checks).add_file(path, root or path)
+    try:
+        file_format = mapping.format or get_file_format(path)
+        is_export = file_format == "parquet" and is_parquet_export(path)
+        checks = RecordChecks(mapping.verbatim_ids, refuses_future_dates, is_export)
+        finder, partition_values = _create_finder(path, root or path, file_format, ensemble, mapping)
+        is_delimited = file_format not in ("parquet", "jsonl")
+        column_checks = list(map(RoundedColumnCheck, ID_FIELDS)) if is_delimited and not mapping.verbatim_ids else []
+        scans = [IdScan(partial(_parse_files, {path: root or path}, ensemble, mapping))]
+        if input_checks and input_checks.id_scan:
+            scans.append(input_checks.id_scan)
+        null_words = NullWordFinder(scans if path.is_file() else [])
+
+        def read_block(parse: BlockParser) -> RecordBlock:
+            block = parse()
+            for column_check in column_checks:
+                column_check.add_block(block)
+            block = _add_partitions(block, finder, partition_values)
+            return _validate_block(block, ensemble, mapping, labels, checks, check_rows, file_checks, null_words)
+
+        for record_block in map_in_threads(read_block, _split_file(path, file_format, finder, mapping)):
+            # As Unix times, recent compact dates lie in the future. The column's error names the flag.
+            if any(row.field == "created_at" for row in record_block.rejected_rows):
+                file_checks.check_dates()
+            yield record_block
+        for column_check in column_checks:
+            column_check.check_column()
+        file_checks.check_columns()
+    except UnicodeError:
+        raise InvalidInputError(f"{path}: the text is not in --encoding {mapping.encoding}") from None
+    except (InvalidInputError, OSError, pa.ArrowException) as error:
+        raise InvalidInputError(f"{path}: {error}") from error
+    if input_checks:
+        input_checks.total.add_evidence(file_checks)
+    own_checks.check_files()
+
+
+def _create_finder(
+    path: Path, root: Path, file_format: str, ensemble: EnsembleConfig, mapping: RecordMapping
+) -> tuple[ColumnFinder, dict[str, str | None]]:
+    """Return the ColumnFinder and the partition values of `path`."""
+    values = read_partition_values(path, root)
+    return ColumnFinder(ensemble, mapping, has_positions=file_format != "jsonl", partition_names=list(values)), values
+
+
+def _parse_files(paths: dict[Path, Path], ensemble: EnsembleConfig, mapping: RecordMapping) -> Iterator[ParsedBlock]:
+    """Yield the blocks of `paths` without validation. A pipe is skipped, because it can be read only once."""
+    for path in filter(Path.is_file, paths):
+        # `read_blocks` reports the fault, with the name of its file.
+        with suppress(UnicodeError, InvalidInputError, OSError, pa.ArrowException):
+            file_format = mapping.format or get_file_format(path)
+            finder, partition_values = _create_finder(path, paths[path], file_format, ensemble, mapping)
+            for parse in _split_file(path, file_format, finder, mapping):
+                yield _add_partitions(parse(), finder, partition_values)
+
+
+def _split_file(path: Path, file_format: str, finder: ColumnFinder, mapping: RecordMapping) -> Iterator[BlockParser]:
+    if file_format == "parquet":
+        return split_parquet_file(path, finder)
+    if file_format == "jsonl":
+        return split_json_lines_file(path, finder, mapping)
+    # Only this parser needs Numba, whose import would slow down every user of this package.
+    from expunge.files.readers.delimited import split_delimited_file
+
+    return split_delimited_file(path, finder, mapping)
+
+
+def _add_partitions(block: ParsedBlock, finder: ColumnFinder, values: dict[str, str | None]) -> ParsedBlock:
+    """Add a constant column for each partition that is a marker, or a record field that the file lacks."""
+    used_names = {field: name for field, name in finder.partitions.items() if field not in block.columns}
+    markers = {get_marker_key(name): name for name in values.keys() - used_names.values() if finder.is_marker(name)}
+    for field, name in (used_names | markers).items():
+        block.columns[field] = [pa.repeat(pa.scalar(values[name], pa.large_string()), len(block.positions))]
+    block.has_partition_fields = bool(used_names)
+    block.ignored_columns = [*block.ignored_columns, *(name for name in values if name not in used_names.values())]
+    return block
+
+
+def _pop_undated_marker(block: ParsedBlock) -> np.ndarray | None:
+    """Return the mask of the rows whose UNDATED_MARKER repeats their `record_id`, or None without those columns."""
+    markers = block.columns.pop(UNDATED_MARKER, None)
+    if markers is None or "record_id" not in block.columns:
+        return None
+    cells = (column.cast(pa.large_string()) for column in (markers[0], block.columns["record_id"][0]))
+    return np.asarray(pc.fill_null(pc.equal(*cells), False))
+
+
+def _apply_markers(block: ParsedBlock) -> RowErrors:
+    """Remove the marker columns and the escapes from `block`. A deleted row is a fault of the whole file."""
+    declared_escapes = None
+    for key in [key for key in block.columns if key.startswith(MARKER_PREFIX)]:
+        name = key.removeprefix(MARKER_PREFIX)
+        for column in block.columns.pop(key):
+            if key == ESCAPE_MARKER:
+                declared_escapes = column.cast(pa.large_string())
+            elif (row_index := find_deleted_row(name, column)) is not None:
+                # Leaving out only this row would keep the earlier rows of its record.
+                raise InvalidInputError(
+                    f"{block.position_unit} {block.positions[row_index]}: column {name or '(unnamed)'} marks a deleted"
+                    " row, which would be stored as a record. Import only the rows that still exist, and erase the"
+                    " deleted records that are already stored; or give --keep-deleted-rows"
+                )
+    return remove_escapes(block, declared_escapes)
+
+
+def _validate_block(
+    block: ParsedBlock,
+    ensemble: EnsembleConfig,
+    mapping: RecordMapping,
+    labels: LabelConverter,
+    checks: RecordChecks,
+    check_rows: RowCheck,
+    file_checks: FileChecks,
+    null_words: NullWordFinder,
+) -> RecordBlock:
+    is_undated = _pop_undated_marker(block)
+    errors, position_unit = _apply_markers(block), block.position_unit
+    table = _convert_columns(block, get_record_schema(ensemble), mapping, labels, file_checks, errors)
+    checked_fields = [] if mapping.verbatim_ids or checks.is_export else list(ID_FIELDS)
+    if checked_fields and is_user_export(block, table):
+        # Any input can have a file or block of one user, so its user id is still compared with the others.
+        checks, checked_fields = checks._replace(is_export=True), ["user_id"]
+    if not (mapping.verbatim_ids or checks.is_export or ensemble.feature_count) and _ends_with_total(table):
+        errors[len(table) - 1] = ("user_id", _TOTAL_REASON)
+    for field in checked_fields:
+        errors |= dict.fromkeys(null_words.find_rows(table[field], field), (field, NULL_WORD_REASON))
+    records, valid_indexes = None, np.arange(len(table))
+    if not errors:
+        # find_invalid_rows reports this row along with all others.
+        with suppress(InvalidRecordError):
+            records = validate_records(table, ensemble, checks=checks)
+    if records is None:
+        try:
+            errors = find_invalid_rows(table, ensemble, checks) | errors
+        except InvalidRecordError as error:
+            raise InvalidInputError(f"row {block.positions[0]}, field {error.field}: {error.reason}") from None
+        valid_indexes = np.delete(valid_indexes, list(errors))
+        # These ids have passed as part of the whole block.
+        records = validate_records(table.take(valid_indexes), ensemble, checks=checks._replace(verbatim_ids=True))
+    file_checks.add_ids(records.select(checked_fields))
+    undated_records = None if is_undated is None else records.filter(is_undated[valid_indexes])
+    if refusals := check_rows(records):
+        errors |= {int(valid_indexes[index]): error for index, error in refusals.items()}
+        records = records.take(np.delete(np.arange(len(records)), list(refusals)))
+    if not errors:
+        return RecordBlock(records, sorted(block.malformed_rows), position_unit, block.ignored_columns, undated_records)
+    rejected_rows = [
+        _create_rejected_row(int(block.positions[index]), *error, cells)
+        for (index, error), cells in zip(errors.items(), _get_source_cells(block, list(errors)), strict=True)
+    ]
+    rejected_rows = sorted(block.malformed_rows + rejected_rows)
+    return RecordBlock(records, rejected_rows, position_unit, block.ignored_columns, undated_records)
+
+
+def _ends_with_total(table: pa.Table) -> bool:
+    """Recognize "Total,,1", which is otherwise valid if the labels sum to 0 or 1. A real user has other rows."""
+    if not (len(table) and is_string_column(table["text"]) and is_string_column(table["user_id"])):
+        return False
+    # The columns are not validated yet, so they may hold invalid UTF-8.
+    user_ids, last_row = table["user_id"].cast(pa.large_binary()), table[-1:]
+    return (
+        last_row["text"].cast(pa.large_binary())[0].as_py() == b""
+        and TOTAL_LABEL.fullmatch((user_ids[-1].as_py() or b"").decode(errors="replace")) is not None
+        and pc.index(user_ids, user_ids[-1]).as_py() == len(table) - 1
+    )
+
+
+def _create_rejected_row(position: int, field: str, reason: str, cells: dict[str, Any]) -> RejectedRow:
+    if TOTAL_LABEL.fullmatch("".join(str(cells.get(name) or "") for name in ("user_id", "record_id", "text"))):
+        reason = _TOTAL_REASON
+    return RejectedRow(position, field, reason, json.dumps(cells, ensure_ascii=False, default=str))
+
+
+def _get_source_cells(block: ParsedBlock, row_indexes: list[int]) -> list[dict[str, Any]]:
+    """Return record field -> source cell for each row. Features are left out."""
+    table = pa.table({field: arrays[0] for field, arrays in block.columns.items() if field != "features"})
+    # Python cannot represent every date that validation refuses.
+    schema = pa.schema(
+        field.with_type(pa.string()) if pa.types.is_temporal(field.type) else field for field in table.schema
+    )
+    return list(table.take(row_indexes).cast(schema).to_pylist())
+
+
+def _convert_columns(
+    block: ParsedBlock,
+    schema: pa.Schema,
+    mapping: RecordMapping,
+    labels: LabelConverter,
+    file_checks: FileChecks,
+    errors: RowErrors,
+) -> pa.Table:
+    """Return the fields of `schema`, not yet validated, and add the rows with an unknown spelling to `errors`."""
+    arrays = {}
+    if "revision" in block.columns:
+        schema = schema.append(REVISION_FIELD)
+    for field in schema.names:
+        columns = [
+            column.dictionary_decode() if pa.types.is_dictionary(column.type) else column
+            for column in block.columns.get(field, [pa.nulls(len(block.positions), schema.field(field).type)])
+        ]
+        array, reasons = columns[0], dict[int, str]()
+        try:
+            # A decimal label, date or feature may have a fraction. Validation converts a decimal id.
+            if not pa.types.is_decimal(array.type):
+                array = decode_column(array, file_checks.uuid_checks.get(field))
+            if field == "label":
+                array, reasons = labels.convert_labels(array)
+            elif field == "created_at":
+                array, reasons = convert_dates(array, mapping, file_checks.add_dates)
+            elif field == "features":
+                array = convert_features(columns)
+            elif field == "revision" and is_string_column(array):
+                array = _replace_with_null(
+                    array, pc.is_in(pc.ascii_lower(array.cast(pa.large_string())), pa.array(NULL_SPELLINGS))
+                )
+        except UuidLayoutError as error:
+            raise InvalidInputError(f"field {field}: {error}") from None
+        except (pa.ArrowNotImplementedError, pa.ArrowInvalid):
+            # Arrow's message may quote a value.
+            raise InvalidInputError(
+                f"field {field}: cannot convert a column of type {array.type}, or it is not UTF-8"
+            ) from None
+        arrays[field] = array
+        for index, reason in reasons.items():
+            errors.setdefault(index, (field, reason))
+    return pa.table(arrays)
+
+
+def _replace_with_null(column: pa.Array, is_null: pa.Array) -> pa.Array:
+    return pc.if_else(is_null, None, column.cast(pa.large_string())) if is_null.true_count else column

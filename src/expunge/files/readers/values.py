@@ -1,0 +1,78 @@
+"""Converts labels and feature vectors from their spellings in a file to the types of a record."""
+
+import re
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from expunge.data.kernels.columns import is_string_column
+from expunge.errors import InvalidInputError
+from expunge.files.record_mapping import RecordMapping
+
+_DEFAULT_POSITIVE_LABELS = "1,true,t,yes,y"
+_DEFAULT_NEGATIVE_LABELS = "0,false,f,no,n"
+# How databases, data frames and their clients write a missing date, label or revision, in lower case.
+NULL_SPELLINGS = ("", "null", "(null)", "[null]", "<null>", "none", "nan", "nat", "na", "<na>", "n/a", "#n/a", "\\n")
+_NUMBER_PATTERN = r"^[+-]?(\d+\.?\d*|\.\d+)([eE][+-]?\d+)?$"
+
+
+class LabelConverter:
+    def __init__(self, mapping: RecordMapping) -> None:
+        if (mapping.positive_labels is None) != (mapping.negative_labels is None):
+            raise InvalidInputError("give both --positive-labels and --negative-labels, so that a typo is an error")
+        negative, positive = (
+            {_normalize_label(spelling) for spelling in (default if spellings is None else spellings).split(",")}
+            for spellings, default in (
+                (mapping.negative_labels, _DEFAULT_NEGATIVE_LABELS),
+                (mapping.positive_labels, _DEFAULT_POSITIVE_LABELS),
+            )
+        )
+        if negative & positive:
+            raise InvalidInputError(f"--positive-labels and --negative-labels share {sorted(negative & positive)}")
+        self._labels = dict.fromkeys(negative, 0) | dict.fromkeys(positive, 1)
+        self._reason = (
+            "is not 0 or 1; map other values with --positive-labels A,B --negative-labels C"
+            if mapping.positive_labels is None
+            else "is in neither --positive-labels nor --negative-labels"
+        )
+
+    def is_valid_label(self, spelling: str) -> bool:
+        return _normalize_label(spelling) in self._labels
+
+    def convert_labels(self, column: pa.Array) -> tuple[pa.Array, dict[int, str]]:
+        """Return the labels, and the reason for each row index that has an invalid label."""
+        encoded = column.dictionary_encode(null_encoding="encode")
+        spellings = [_normalize_label("" if value is None else str(value)) for value in encoded.dictionary.to_pylist()]
+        labels = pa.array([self._labels.get(spelling) for spelling in spellings], pa.int8()).take(encoded.indices)
+        return labels, {
+            index: "is missing" if spellings[encoded.indices[index].as_py()] in NULL_SPELLINGS else self._reason
+            for index in pc.indices_nonzero(labels.is_null()).to_pylist()
+        }
+
+
+def _normalize_label(spelling: str) -> str:
+    """Ignore case, padding, and the notation of a number, as in 1.0 and 1e+00."""
+    spelling = spelling.strip().casefold()
+    return f"{float(spelling):.17g}" if re.match(_NUMBER_PATTERN, spelling) else spelling
+
+
+def convert_features(columns: list[pa.Array]) -> pa.Array:
+    """Return one list of floats a row. A cell that is no number becomes NaN, which record validation refuses."""
+    if len(columns) > 1:
+        matrix = np.column_stack([_convert_numbers(column).to_numpy(zero_copy_only=False) for column in columns])
+        return pa.FixedSizeListArray.from_arrays(matrix.ravel(), len(columns))
+    (column,) = columns
+    if pa.types.is_nested(column.type):
+        return column
+    texts = pc.utf8_trim(column.cast(pa.large_string()).fill_null(""), "[]{}() \t\r\n")
+    cells = pc.split_pattern_regex(texts, r"\s*[,;]\s*|\s+")
+    return pa.ListArray.from_arrays(cells.offsets, _convert_numbers(cells.values))
+
+
+def _convert_numbers(column: pa.Array) -> pa.Array:
+    if is_string_column(column):
+        texts = pc.utf8_trim_whitespace(column.cast(pa.large_string()))
+        column = pc.if_else(pc.match_substring_regex(texts, _NUMBER_PATTERN), texts, None)
+    # Going through float64 rounds as JSON ingestion does, so both give the same record.
+    return column.cast(pa.float64(), safe=False).fill_null(np.nan).cast(pa.float32())

@@ -1,0 +1,1 @@
+"""The ledger archive: a copy of the ledger outside the nodes' disks."""

@@ -1,0 +1,50 @@
+"""The S3 backend of the ledger archive. It holds no records, so its bucket may be versioned."""
+
+import contextlib
+from collections.abc import Iterator
+
+import obstore
+
+from expunge.config import S3Config
+from expunge.errors import NotFoundError, UnavailableError
+from expunge.storage.bucket.s3_client import create_store, translate_errors
+from expunge.storage.bucket.s3_listing import list_directory_async
+
+
+class BucketFiles:
+    """Implements ArchiveFiles."""
+
+    def __init__(self, config: S3Config, prefix: str) -> None:
+        # The callers retry, and report each failure meanwhile.
+        self._store = create_store(config, prefix, retry_timeout_seconds=0)
+        self._root_store = create_store(config, "", retry_timeout_seconds=0)
+        self._prefix = prefix
+
+    async def create_directory(self, directory: str) -> None:
+        """A bucket has no directories."""
+
+    async def write_file(self, key: str, data: bytes) -> None:
+        with _raise_unavailable():
+            await obstore.put_async(self._store, key, data, use_multipart=False)
+
+    async def read_file(self, key: str) -> bytes:
+        with _raise_unavailable():
+            return bytes(await (await obstore.get_async(self._store, key)).bytes_async())
+
+    async def list_names(self, directory: str) -> list[str]:
+        with _raise_unavailable():
+            return await list_directory_async(self._root_store, f"{self._prefix}/{directory}")
+
+    async def delete_files(self, keys: list[str]) -> None:
+        with _raise_unavailable():
+            await obstore.delete_async(self._store, keys)
+
+
+@contextlib.contextmanager
+def _raise_unavailable() -> Iterator[None]:
+    """A listed file is absent if it has been compacted since, and a new listing then finds its successor."""
+    try:
+        with translate_errors():
+            yield
+    except NotFoundError as error:
+        raise UnavailableError(str(error)) from error

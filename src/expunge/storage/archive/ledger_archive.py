@@ -1,0 +1,539 @@
+"""The ledger archive: committed entries, finished erasures and the highest version, outside the nodes' disks.
+
+One location holds the archives of any number of clusters, and of their copies:
+
+    CLUSTER/owners/ID                                                 the Owner of archive ID, as JSON
+    CLUSTER/ID/markers/MARKER                                         empty; identifies this directory or bucket
+    CLUSTER/ID/settings/id-rules                                      the IdRules of the tombstones, as JSON
+    CLUSTER/ID/settings/disks                                         the disk list of `control/nodes/`, as JSON
+    CLUSTER/ID/settings/host-name                                     see `read_host_name`, as JSON
+    CLUSTER/ID/settings/probe                                         never read; shows that a member can write
+    CLUSTER/ID/settings/successor                                     after a move, the next ArchiveRecord, as JSON
+    CLUSTER/ID/watermarks/GENERATION_SEQUENCE_VERSION                 empty; the search for the head starts here
+    CLUSTER/ID/changes/CHANGE_NUMBER                                  empty; see `HeaderRecord.change_number`
+    CLUSTER/ID/reservations/VERSION                                   empty; the first version of the last start
+    CLUSTER/ID/GENERATION_entries_BLOCK/FIRST_LAST_DIGEST_VERSION     the entries with sequences FIRST to LAST
+    CLUSTER/ID/GENERATION_erasures_BLOCK/DIGEST                       records of erasures, one for each state
+    KEY/layouts/CLUSTER                                               the ShardLayout of those archives, as JSON
+
+CLUSTER is a hash of the tombstone key and the shard layout, and KEY one of the key alone.
+
+Invariants:
+- The name of an entry or erasure file determines its content, so a deposed leader that still writes cannot remove or
+  contradict anything.
+- An entry is written after its parent, so a gap proves that a file was lost. A new generation replaces a forked chain.
+- No file spans two blocks. Opening an archive therefore lists one block, however long the chain is.
+- A file is deleted only after another one that covers it is durable.
+"""
+
+import asyncio
+import contextlib
+import itertools
+from collections.abc import AsyncIterator, Iterable, Sequence
+from typing import Literal, NamedTuple, TypeVar
+
+import msgspec
+from msgspec import msgpack
+
+from expunge.config import IdType, S3Config
+from expunge.control.nodes.membership import MemberRecord
+from expunge.errors import InvariantError, UnavailableError
+from expunge.format_versions import LEDGER_ARCHIVE_FORMAT
+from expunge.formats import ErasureDetails, LedgerHead, Message
+from expunge.storage.archive.backends import ArchiveFiles
+from expunge.storage.ledger.client import get_entry_head, get_parent_head, get_record_order, paginate_erasures
+from expunge.storage.ledger.protocol import LedgerItem
+from expunge.storage.objects.interface import compute_digest
+from expunge.storage.owner import Owner
+
+Value = TypeVar("Value")
+
+# The key of the ledger item that holds an ArchiveRecord.
+ARCHIVE_KEY = "archive"
+SEQUENCES_PER_BLOCK = 1000
+_FIRST_GENERATION = "000000"
+_OWNERS_DIRECTORY = "owners"
+_LAYOUTS_DIRECTORY = "layouts"
+_DISK_LIST_NAME = "disks"
+_HOST_SETTING_NAME = "host-name"
+_ID_RULES_NAME = "id-rules"
+_SUCCESSOR_NAME = "successor"
+_CONCURRENT_READ_COUNT = 16
+# A block with fewer files was back-filled, or consists of a few waves, and gains nothing from a compaction.
+_MIN_COMPACTED_FILE_COUNT = 8
+
+
+class ArchiveRecord(Message, frozen=True):
+    """Names the archive that a cluster writes. With it, a lost archive can be told from one that never existed."""
+
+    # A path, the URL of `bucket`, or "none".
+    location: str
+    owner: Owner
+    # The random name of a file in the archive, which identifies it wherever its cluster runs. Empty in release 0.2.0.
+    marker: str = ""
+    # Without its static keys.
+    bucket: S3Config | None = None
+    # Unused. It keeps the position of the next field in stored records.
+    is_default: bool = False
+    # The earlier archives in which no pointer to a later one could be written yet.
+    predecessors: tuple["ArchiveRecord", ...] = ()
+
+
+class IdRules(msgspec.Struct, frozen=True):
+    """A tombstone is the hash of a normalized id, so it matches only under the rules with which it was created."""
+
+    user_id_type: IdType
+    record_id_type: IdType
+
+
+class ShardLayout(msgspec.Struct, frozen=True):
+    """Entries hold shard indexes, so they apply only to a cluster with these values of `[ensemble]`."""
+
+    shard_count: int
+    seed: int
+    placement: Literal["hash", "id_block"]
+    id_block_size: int
+
+
+class ArchiveBlock(NamedTuple):
+    """The intact content of one block."""
+
+    entries: dict[LedgerHead, LedgerItem]
+    erasures: list[ErasureDetails]
+    file_count: int
+    damaged_keys: list[str]
+
+
+class _StoredFile(Message, frozen=True):
+    format_version: int
+    digest: bytes
+    content: bytes
+
+
+class _Watermark(NamedTuple):
+    generation: str
+    sequence: int
+    version: int
+
+
+class _EntryFile(NamedTuple):
+    name: str
+    first_sequence: int
+    head: LedgerHead
+    version: int
+
+
+def get_block_index(sequence: int) -> int:
+    return max(sequence - 1, 0) // SEQUENCES_PER_BLOCK
+
+
+class LedgerArchive:
+    """One cluster's archive. Every method raises UnavailableError if it is unreachable."""
+
+    def __init__(self, files: ArchiveFiles, archive_id: str, owner: Owner) -> None:
+        self._files = files
+        self.id = archive_id
+        self.owner = owner
+        self._owner_lock = asyncio.Lock()
+        # False for the archive of the cluster from which this one was copied.
+        self.is_own = True
+        self._watermark_lock = asyncio.Lock()
+        self._generation = _FIRST_GENERATION
+        self._watermark_names: list[str] = []
+        # The change numbers whose files may exist.
+        self._stored_change_numbers: set[int] = set()
+        # What is known to be durable. The archive holds more if another process has written since `load_position`.
+        self.head = LedgerHead()
+        self.version = 0
+        # None in an archive of release 0.2.0.
+        self.change_number: int | None = None
+        # The sequence of the watermark that `load_position` found.
+        self._watermark_sequence = 0
+        self._disk_list_lock = asyncio.Lock()
+        self._written_disk_list = b""
+
+    @property
+    def last_sequence(self) -> int:
+        """The highest sequence that was archived. It is above `head.sequence` if the last entries are lost."""
+        return max(self.head.sequence, self._watermark_sequence)
+
+    async def load_position(self) -> None:
+        """Set `head`, `version` and `change_number`, from file names alone."""
+        self._watermark_names = await self._files.list_names(f"{self.id}/watermarks")
+        watermarks = []
+        for name in self._watermark_names:
+            with contextlib.suppress(ValueError):  # Another program's file.
+                generation, sequence, version = name.split("_")
+                watermarks.append(_Watermark(generation, int(sequence), int(version)))
+        latest = max(watermarks, default=_Watermark(_FIRST_GENERATION, 0, 0))
+        self._generation, self._watermark_sequence = latest.generation, latest.sequence
+        first_block_index = get_block_index(latest.sequence)
+        entry_files = await self._list_entry_files(first_block_index)
+        for block_index in itertools.count(first_block_index + 1):
+            if not (later_files := await self._list_entry_files(block_index)):
+                break
+            entry_files += later_files
+        while not entry_files and first_block_index > 0:
+            first_block_index -= 1
+            entry_files = await self._list_entry_files(first_block_index)
+        self.head = max((file.head for file in entry_files), key=lambda head: head.sequence, default=LedgerHead())
+        versions = [watermark.version for watermark in watermarks] + [file.version for file in entry_files]
+        self.version = max(versions, default=0)
+        self._stored_change_numbers = await self._list_numbers("changes")
+        self.change_number = max(self._stored_change_numbers, default=None)
+
+    # Identity
+
+    async def write_owner(self, owner: Owner) -> None:
+        async with self._owner_lock:
+            await self._files.write_file(f"{_OWNERS_DIRECTORY}/{self.id}", msgspec.json.encode(owner))
+            self.owner = owner
+
+    async def write_marker(self, marker: str) -> None:
+        await self._files.write_file(f"{self.id}/markers/{marker}", b"")
+
+    async def has_marker(self, marker: str) -> bool:
+        return marker in await self._files.list_names(f"{self.id}/markers")
+
+    async def check_marker(self, marker: str) -> None:
+        """Raise UnavailableError unless the archive has `marker`. A bucket charges less for this than for a listing."""
+        await self._files.read_file(f"{self.id}/markers/{marker}")
+
+    async def write_probe(self) -> None:
+        """The file has content, so that the write fails on a full disk too."""
+        await self._files.write_file(self._get_setting_key("probe"), b"true")
+
+    async def read_host_name(self) -> str:
+        """Return the machine of the last start of `expunge up`. Unlike `owner`, no running leader overwrites it."""
+        return await self._read_setting(_HOST_SETTING_NAME, str) or self.owner.host_name
+
+    async def write_host_name(self, host_name: str) -> None:
+        await self._files.write_file(self._get_setting_key(_HOST_SETTING_NAME), msgspec.json.encode(host_name))
+
+    async def read_id_rules(self) -> IdRules | None:
+        """Return None for an archive of release 0.2.0."""
+        return await self._read_setting(_ID_RULES_NAME, IdRules)
+
+    async def write_id_rules(self, id_rules: IdRules) -> None:
+        await self._files.write_file(self._get_setting_key(_ID_RULES_NAME), msgspec.json.encode(id_rules))
+
+    async def read_successor(self) -> ArchiveRecord | None:
+        """Return the archive in which the cluster has continued. It is this one if the cluster has returned."""
+        return await self._read_setting(_SUCCESSOR_NAME, ArchiveRecord)
+
+    async def write_successor(self, record: ArchiveRecord) -> None:
+        await self._files.write_file(self._get_setting_key(_SUCCESSOR_NAME), msgspec.json.encode(record))
+
+    # Reading
+
+    async def read_disk_list(self) -> list[MemberRecord]:
+        """The list is empty in an archive of a release before 0.5.0."""
+        return await self._read_setting(_DISK_LIST_NAME, list[MemberRecord]) or []
+
+    async def read_reservation(self) -> int:
+        """Return the highest version that was passed to `write_reservation`, or 0."""
+        return max(await self._list_numbers("reservations"), default=0)
+
+    async def read_first_version(self) -> int:
+        """Return the lowest version that was archived with an entry, or `version` if there is no entry."""
+        return min((file.version for file in await self._list_entry_files(0)), default=self.version)
+
+    async def iterate_intact_entries(self) -> AsyncIterator[list[LedgerItem]]:
+        """Yield pages of all entries in descending order. They skip those of missing or damaged files."""
+        for block_index in range(get_block_index(self.head.sequence), -1, -1):
+            names = [file.name for file in await self._list_entry_files(block_index)]
+            items, _ = await self._read_values(self._get_directory("entries", block_index), names, LedgerItem)
+            items_by_head = {get_entry_head(item): item for item in items}
+            if page := [item for head, item in items_by_head.items() if head.sequence <= self.head.sequence]:
+                yield sorted(page, key=lambda item: item.key, reverse=True)
+
+    async def iterate_erasures(self, first_sequence: int, last_sequence: int) -> AsyncIterator[list[ErasureDetails]]:
+        """Yield pages of each erasure's last intact record, for those from `first_sequence` through `last_sequence`."""
+        for block_index in range(get_block_index(first_sequence), get_block_index(last_sequence) + 1):
+            directory = self._get_directory("erasures", block_index)
+            erasures, _ = await self._read_values(directory, await self._files.list_names(directory), ErasureDetails)
+            # A failover or a rollback repeats a purge, and the last record is the one that the cluster has reported.
+            erasures.sort(key=lambda details: get_record_order(details.status))
+            latest = {details.status.id: details for details in erasures}.values()
+            yield [details for details in latest if first_sequence <= details.status.sequence <= last_sequence]
+
+    async def iterate_items(self) -> AsyncIterator[list[LedgerItem]]:
+        """Yield all that is intact as pages of ledger items: the entries, and then the finished erasures."""
+        async for page in self.iterate_intact_entries():
+            yield page
+        async for erasures in self.iterate_erasures(1, self.head.sequence):
+            for page in paginate_erasures(erasures):
+                yield page
+
+    # Verification and repair
+
+    async def has_gap(self, block_index: int) -> bool:
+        """Return whether the file names of a block omit a sequence up to that of `head`. This takes one listing."""
+        sequence = min(self.head.sequence, (block_index + 1) * SEQUENCES_PER_BLOCK)
+        covered_sequence = block_index * SEQUENCES_PER_BLOCK
+        for file in await self._list_entry_files(block_index):
+            if file.first_sequence <= covered_sequence + 1:
+                covered_sequence = max(covered_sequence, file.head.sequence)
+        return covered_sequence < sequence
+
+    async def read_block(self, block_index: int) -> ArchiveBlock:
+        entry_names = [file.name for file in await self._list_entry_files(block_index)]
+        items, damaged_keys = await self._read_values(
+            self._get_directory("entries", block_index), entry_names, LedgerItem
+        )
+        directory = self._get_directory("erasures", block_index)
+        erasure_names = await self._files.list_names(directory)
+        erasures, damaged_erasure_keys = await self._read_values(directory, erasure_names, ErasureDetails)
+        entries, file_count = {get_entry_head(item): item for item in items}, len(entry_names) + len(erasure_names)
+        return ArchiveBlock(entries, erasures, file_count, damaged_keys + damaged_erasure_keys)
+
+    async def repair_identity(self, record: ArchiveRecord, id_rules: IdRules) -> int:
+        """Write the files that belong to no block again if they are missing or damaged, and return their number."""
+        await self.check_marker(record.marker)  # Another directory may be mounted now.
+        async with self._owner_lock:
+            repaired_count = await self._repair_file(f"{_OWNERS_DIRECTORY}/{self.id}", msgspec.json.encode(self.owner))
+        repaired_count += await self._repair_file(self._get_setting_key(_ID_RULES_NAME), msgspec.json.encode(id_rules))
+        if not await self._files.list_names(f"{self.id}/watermarks"):
+            await self.write_watermark(self.version)
+            repaired_count += 1
+        return repaired_count
+
+    async def write_entries(self, items: Sequence[LedgerItem], version: int) -> None:
+        """Write one file with `items`, which are consecutive committed entries of one block in ascending order."""
+        first_sequence, head = get_entry_head(items[0]).sequence, get_entry_head(items[-1])
+        name = f"{first_sequence:012d}_{head.sequence:012d}_{head.digest.hex()}_{version}"
+        directory = self._get_directory("entries", get_block_index(head.sequence))
+        await self._files.write_file(f"{directory}/{name}", _encode_file(items))
+
+    async def delete_files(self, keys: Iterable[str]) -> None:
+        """A superseded file costs only space, and a bucket's policy may forbid deletions, so a failure is ignored."""
+        if sorted_keys := sorted(keys):
+            with contextlib.suppress(UnavailableError):
+                await self._files.delete_files(sorted_keys)
+
+    # Writing
+
+    async def append_entries(self, items: Sequence[LedgerItem], version: int) -> None:
+        """Append committed entries, which follow `head` in ascending order, and the committed `version`."""
+        if get_parent_head(items[0]) != self.head:
+            raise InvariantError(f"{items[0].key} does not extend the archive: {self.head.sequence=}")
+        for _, group in itertools.groupby(items, lambda item: get_block_index(get_entry_head(item).sequence)):
+            block_items = list(group)
+            await self.write_entries(block_items, version)
+            self.head, self.version = get_entry_head(block_items[-1]), max(self.version, version)
+
+    async def write_watermark(self, version: int) -> None:
+        """Record `head`, the generation and the committed `version`."""
+        directory = f"{self.id}/watermarks"
+        async with self._watermark_lock:
+            name = f"{self._generation}_{self.head.sequence}_{max(self.version, version)}"
+            await self._files.write_file(f"{directory}/{name}", b"")
+            self.version = max(self.version, version)
+            old_names, self._watermark_names = set(self._watermark_names) - {name}, [name]
+        await self.delete_files(f"{directory}/{name}" for name in old_names)
+
+    async def write_change_number(self, change_number: int) -> None:
+        """Record the committed `change_number`, unless the archive has it or a higher one."""
+        if self.change_number is None or change_number > self.change_number:
+            await self._files.write_file(f"{self.id}/changes/{change_number}", b"")
+            self.change_number = max(self.change_number or 0, change_number)
+            old_numbers = {*self._stored_change_numbers, change_number} - {self.change_number}
+            self._stored_change_numbers = {self.change_number}
+            await self.delete_files(f"{self.id}/changes/{number}" for number in old_numbers)
+
+    async def write_disk_list(self, disk_list: bytes) -> None:
+        """Record the committed `disk_list`, unless it is empty or this object has just written it."""
+        async with self._disk_list_lock:
+            if disk_list and disk_list != self._written_disk_list:
+                await self._files.write_file(self._get_setting_key(_DISK_LIST_NAME), disk_list)
+                self._written_disk_list = disk_list
+
+    async def write_reservation(self, first_version: int) -> None:
+        """Record that the versions from `first_version` on may be used. Unlike `version`, it is not yet committed."""
+        await self._files.write_file(f"{self.id}/reservations/{first_version}", b"")
+        old_versions = [version for version in await self._list_numbers("reservations") if version < first_version]
+        await self.delete_files(f"{self.id}/reservations/{version}" for version in old_versions)
+
+    async def put_erasures(self, erasures: Iterable[ErasureDetails]) -> None:
+        """Store finished erasures, whose receipts would otherwise be lost with the ledger."""
+        erasures_by_block: dict[int, list[ErasureDetails]] = {}
+        for details in erasures:
+            erasures_by_block.setdefault(get_block_index(details.status.sequence), []).append(details)
+        for block_index, block_erasures in erasures_by_block.items():
+            await self._write_erasure_file(self._get_directory("erasures", block_index), block_erasures)
+
+    async def compact_block(self, block_index: int) -> bool:
+        """Replace the files of a full block, up to one for each entry and each erasure, with two.
+
+        Stop and return False at a missing entry or a damaged file, which the compacted file would hide.
+        """
+        directory, files = self._get_directory("entries", block_index), await self._list_entry_files(block_index)
+        if len(files) >= _MIN_COMPACTED_FILE_COUNT:
+            items, damaged_keys = await self._read_values(directory, [file.name for file in files], LedgerItem)
+            if damaged_keys or len({get_entry_head(item).sequence for item in items}) < SEQUENCES_PER_BLOCK:
+                return False
+            last_file = max(files, key=lambda file: (file.head.sequence, file.version))
+            name = f"{min(file.first_sequence for file in files):012d}_{last_file.name.partition('_')[2]}"
+            await self._files.write_file(f"{directory}/{name}", _encode_file(list(dict.fromkeys(items))))
+            await self.delete_files(f"{directory}/{file.name}" for file in files if file.name != name)
+        directory = self._get_directory("erasures", block_index)
+        if len(names := await self._files.list_names(directory)) >= _MIN_COMPACTED_FILE_COUNT:
+            erasures, damaged_keys = await self._read_values(directory, names, ErasureDetails)
+            if damaged_keys:
+                return False
+            name = await self._write_erasure_file(directory, erasures)
+            await self.delete_files(f"{directory}/{old_name}" for old_name in names if old_name != name)
+        return True
+
+    def create_generation(self, branch_digest: bytes) -> "LedgerArchive":
+        """Return an empty generation for another chain. Its first `write_watermark` makes it replace this one.
+
+        `branch_digest` identifies that chain, so that the files of an interrupted attempt cannot mix with another's.
+        """
+        successor = LedgerArchive(self._files, self.id, self.owner)
+        successor._generation = f"{int(self._generation.partition('-')[0]) + 1:06d}-{branch_digest[:8].hex()}"
+        successor._watermark_names, successor.version = self._watermark_names, self.version
+        return successor
+
+    def _get_directory(self, kind: str, block_index: int) -> str:
+        return f"{self.id}/{self._generation}_{kind}_{block_index:09d}"
+
+    def _get_setting_key(self, name: str) -> str:
+        return f"{self.id}/settings/{name}"
+
+    async def _read_setting(self, name: str, value_type: type[Value]) -> Value | None:
+        if name not in await self._files.list_names(f"{self.id}/settings"):
+            return None
+        return await _read_json(self._files, self._get_setting_key(name), value_type)
+
+    async def _repair_file(self, key: str, data: bytes) -> int:
+        """Return the number of files that were written."""
+        directory, _, name = key.rpartition("/")
+        if name in await self._files.list_names(directory) and await self._files.read_file(key) == data:
+            return 0
+        await self._files.write_file(key, data)
+        return 1
+
+    async def _list_numbers(self, directory: str) -> set[int]:
+        return set(map(int, filter(str.isdecimal, await self._files.list_names(f"{self.id}/{directory}"))))
+
+    async def _list_entry_files(self, block_index: int) -> list[_EntryFile]:
+        files = []
+        for name in sorted(await self._files.list_names(self._get_directory("entries", block_index))):
+            with contextlib.suppress(ValueError):  # Another program's file.
+                first_sequence, last_sequence, digest, version = name.split("_")
+                head = LedgerHead(int(last_sequence), bytes.fromhex(digest))
+                files.append(_EntryFile(name, int(first_sequence), head, int(version)))
+        return files
+
+    async def _write_erasure_file(self, directory: str, erasures: list[ErasureDetails]) -> str:
+        data = _encode_file(erasures)
+        name = compute_digest(data)[:16].hex()
+        await self._files.write_file(f"{directory}/{name}", data)
+        return name
+
+    async def _read_values(
+        self, directory: str, names: list[str], value_type: type[Value]
+    ) -> tuple[list[Value], list[str]]:
+        """Return the values of the intact files, and the keys of the damaged ones."""
+        values: list[Value] = []
+        damaged_keys = []
+        for start in range(0, len(names), _CONCURRENT_READ_COUNT):
+            keys = [f"{directory}/{name}" for name in names[start : start + _CONCURRENT_READ_COUNT]]
+            for key, data in zip(keys, await asyncio.gather(*map(self._files.read_file, keys)), strict=True):
+                if (file_values := _decode_file(key, data, value_type)) is None:
+                    damaged_keys.append(key)
+                else:
+                    values += file_values
+        return values, damaged_keys
+
+
+def _encode_file(values: Sequence[Message]) -> bytes:
+    content = msgpack.encode(values)
+    return msgpack.encode(_StoredFile(LEDGER_ARCHIVE_FORMAT.version, compute_digest(content), content))
+
+
+def _decode_file(key: str, data: bytes, value_type: type[Value]) -> list[Value] | None:
+    """Return None if the file is damaged."""
+    with contextlib.suppress(msgspec.DecodeError):
+        stored = msgpack.decode(data, type=_StoredFile)
+        LEDGER_ARCHIVE_FORMAT.check_version(stored.format_version, key, UnavailableError)
+        if compute_digest(stored.content) == stored.digest:
+            return msgpack.decode(stored.content, type=list[value_type])  # type: ignore[valid-type]
+    return None
+
+
+async def _read_json(files: ArchiveFiles, key: str, value_type: type[Value]) -> Value:
+    try:
+        return msgspec.json.decode(await files.read_file(key), type=value_type)
+    except msgspec.DecodeError as error:
+        raise UnavailableError(f"the file {key} is damaged: {error}") from error
+
+
+class ArchiveLocation:
+    """The archives in one directory or bucket of one cluster and of its copies."""
+
+    def __init__(self, files: ArchiveFiles) -> None:
+        self._files = files
+
+    async def read_owners(self) -> dict[str, Owner]:
+        """Return the owners by archive id."""
+        archive_ids = sorted(await self._files.list_names(_OWNERS_DIRECTORY))
+        return {archive_id: await self._read_owner(archive_id) for archive_id in archive_ids}
+
+    async def open_archive(self, archive_id: str, owner: Owner) -> LedgerArchive:
+        archive = LedgerArchive(self._files, archive_id, owner)
+        await archive.load_position()
+        return archive
+
+    async def find_archive(self, record: ArchiveRecord) -> LedgerArchive | None:
+        """Return the archive that `record` names, whoever owns it now."""
+        owners = await self.read_owners()
+        if record.marker:
+            for archive_id in sorted(owners, key=lambda archive_id: owners[archive_id] != record.owner):
+                if await LedgerArchive(self._files, archive_id, owners[archive_id]).has_marker(record.marker):
+                    return await self.open_archive(archive_id, owners[archive_id])
+            return None
+        # Release 0.2.0 recorded only its addresses. An archive's id is derived from those at which it was created.
+        ranks = {
+            archive_id: (
+                archive_id.startswith(record.owner.compute_id()) + (locations == record.owner.locations),
+                len(set(locations).intersection(record.owner.locations)),
+            )
+            for archive_id, owner in owners.items()
+            if (locations := owner.get_legacy_locations())
+        }
+        best_id = max((name for name, rank in ranks.items() if any(rank)), key=ranks.__getitem__, default=None)
+        return await self.open_archive(best_id, owners[best_id]) if best_id else None
+
+    async def create_archive(self, owner: Owner) -> LedgerArchive:
+        """Several controllers may call this at once, and get the same archive."""
+        owners = await self.read_owners()
+        # A cluster that was created at these addresses keeps its id when it moves away from them.
+        candidate_ids = (f"{owner.compute_id()}-{index}" for index in itertools.count())
+        archive_id = next(archive_id for archive_id in candidate_ids if owners.get(archive_id, owner) == owner)
+        if archive_id not in owners:
+            archive = LedgerArchive(self._files, archive_id, owner)
+            await self._files.create_directory(archive_id)
+            await archive.write_watermark(0)
+            await archive.write_owner(owner)
+        return await self.open_archive(archive_id, owner)
+
+    async def _read_owner(self, archive_id: str) -> Owner:
+        return await _read_json(self._files, f"{_OWNERS_DIRECTORY}/{archive_id}", Owner)
+
+
+class LayoutIndex:
+    """The shard layouts for which a directory or bucket has archives of one tombstone key."""
+
+    def __init__(self, files: ArchiveFiles) -> None:
+        self._files = files
+
+    async def read_layouts(self) -> list[ShardLayout]:
+        names = sorted(await self._files.list_names(_LAYOUTS_DIRECTORY))
+        return [await _read_json(self._files, f"{_LAYOUTS_DIRECTORY}/{name}", ShardLayout) for name in names]
+
+    async def add_layout(self, name: str, layout: ShardLayout) -> None:
+        if name not in await self._files.list_names(_LAYOUTS_DIRECTORY):
+            await self._files.create_directory(_LAYOUTS_DIRECTORY)
+            await self._files.write_file(f"{_LAYOUTS_DIRECTORY}/{name}", msgspec.json.encode(layout))

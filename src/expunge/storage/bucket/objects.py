@@ -1,0 +1,167 @@
+"""The objects of one cluster in an S3 bucket."""
+
+import asyncio
+import contextlib
+import math
+import random
+import time
+import uuid
+from collections.abc import Callable, Sequence
+from http import HTTPStatus
+
+import obstore
+
+from expunge.config import BucketPrefix, S3Config, Secrets
+from expunge.errors import NotFoundError, UnavailableError
+from expunge.storage.bucket import s3_client
+from expunge.storage.bucket.owners import OwnerRecords
+from expunge.storage.bucket.s3_client import S3Error, create_store, translate_errors
+from expunge.storage.owner import ClusterLocation, Owner
+
+SAFETY_CHECK_INTERVAL_SECONDS = 10
+# The timeout of a transfer grows with its size at this rate.
+MIN_BYTES_PER_SECOND = 1e6
+# obstore has one timeout for all requests of a client, so asyncio.timeout bounds each transfer instead.
+_DISABLED_TIMEOUT_SECONDS = 86400
+# The client errors after which a PUT was not applied, and a repetition may succeed.
+_TRANSIENT_STATUSES = (HTTPStatus.REQUEST_TIMEOUT, HTTPStatus.TOO_MANY_REQUESTS)
+_TRANSIENT_ERROR_CODES = ("RequestTimeout", "OperationAborted")
+# The keys of empty, temporary objects. They sort after every other key of a cluster.
+_PROBE_KEY_PREFIX = "versioning-check-"
+
+
+def compute_transfer_timeout(size: int) -> float:
+    """Return the seconds within which a read or a write of `size` bytes ends, retries included."""
+    return s3_client.RETRY_TIMEOUT_SECONDS + _compute_request_timeout(size)
+
+
+def _compute_request_timeout(size: int) -> float:
+    return s3_client.REQUEST_TIMEOUT_SECONDS + size / MIN_BYTES_PER_SECOND
+
+
+def _create_probe_key() -> str:
+    return _PROBE_KEY_PREFIX + uuid.uuid4().hex
+
+
+class Bucket:
+    """Every method raises UnavailableError if the bucket does not answer."""
+
+    def __init__(
+        self,
+        config: S3Config,
+        secrets: Secrets,
+        prefix: BucketPrefix,
+        read_location: Callable[[], ClusterLocation] | None = None,
+    ) -> None:
+        """`read_location` is for a cluster that can move away from `prefix.owner_locations` while it runs."""
+        self._prefix = prefix
+        self._read_location = read_location or (lambda: ClusterLocation(Owner(prefix.owner_locations)))
+        self._owner_records = OwnerRecords(config, secrets)
+        self._store = create_store(config, prefix.name)
+        self._read_store = create_store(config, prefix.name, _DISABLED_TIMEOUT_SECONDS)
+        # obstore's own retries would hide a PUT whose outcome is unknown.
+        self._write_store = create_store(config, prefix.name, _DISABLED_TIMEOUT_SECONDS, retry_timeout_seconds=0)
+        self._safety_check_lock = asyncio.Lock()
+        self._safety_check_time = -math.inf
+        # Why the last check found the bucket versioned. Each check leaves a version there.
+        self._versioning_error: str | None = None
+
+    async def write(self, key: str, data: memoryview, report_unknown_outcome: Callable[[], None]) -> None:
+        """Call `report_unknown_outcome` for each failed PUT that may still be applied, even if a retry succeeds."""
+        await self._check_safety()
+        retry_deadline = time.monotonic() + s3_client.RETRY_TIMEOUT_SECONDS
+        backoff_seconds = s3_client.INITIAL_BACKOFF_SECONDS
+        while True:
+            try:
+                with translate_errors():
+                    async with asyncio.timeout(_compute_request_timeout(len(data))):
+                        # The parts of an abandoned multipart upload are not listed, so no sweep would remove them.
+                        await obstore.put_async(self._write_store, key, data, use_multipart=False)
+                return
+            except S3Error as error:
+                is_client_error = error.status // 100 == 4
+                # A 503 without the error code may come from a proxy that has forwarded the request.
+                if not is_client_error and error.error_code != "SlowDown":
+                    report_unknown_outcome()
+                is_transient = error.status in _TRANSIENT_STATUSES or error.error_code in _TRANSIENT_ERROR_CODES
+                if (is_client_error and not is_transient) or time.monotonic() + backoff_seconds > retry_deadline:
+                    raise
+            await asyncio.sleep(random.uniform(backoff_seconds / 2, backoff_seconds))
+            backoff_seconds = min(2 * backoff_seconds, s3_client.MAX_BACKOFF_SECONDS)
+
+    async def read(self, key: str, offset: int, size: int) -> memoryview:
+        """Return up to `size` bytes from `offset`, or raise NotFoundError."""
+        try:
+            with translate_errors():
+                async with asyncio.timeout(compute_transfer_timeout(size)):
+                    # HTTP has no empty range, and a HEAD response cannot tell NoSuchKey from NoSuchBucket.
+                    data = await obstore.get_range_async(self._read_store, key, start=offset, length=max(size, 1))
+        except S3Error as error:
+            if error.status != HTTPStatus.REQUESTED_RANGE_NOT_SATISFIABLE:
+                raise
+            return memoryview(b"")  # The object ends before `offset`.
+        return memoryview(data)[:size]
+
+    async def list_keys(self) -> list[str]:
+        """obstore parses an error document with status 200 as an empty last page, so a listing must reach a probe."""
+        probe_key = _create_probe_key()
+        with translate_errors():
+            await obstore.put_async(self._store, probe_key, b"")
+        try:
+            with translate_errors():
+                keys = [item["path"] async for page in obstore.list(self._store, chunk_size=1000) for item in page]
+        finally:
+            await self._delete_keys([probe_key])
+        if probe_key not in keys:
+            raise S3Error(f"S3: the listing of {len(keys)} keys is incomplete, because it lacks {probe_key=}")
+        return [key for key in keys if not key.startswith(_PROBE_KEY_PREFIX)]
+
+    async def delete(self, keys: Sequence[str]) -> None:
+        """Delete `keys`, some of which may be absent."""
+        await self._check_safety()
+        await self._delete_keys(keys)
+
+    async def _delete_keys(self, keys: Sequence[str]) -> None:
+        """Some services report an absent key as an error, which hides the results of the other keys."""
+        try:
+            with translate_errors():
+                await obstore.delete_async(self._store, keys)
+        except NotFoundError:
+            if len(keys) > 1:
+                await self._delete_keys(keys[: len(keys) // 2])
+                await self._delete_keys(keys[len(keys) // 2 :])
+
+    async def _check_safety(self) -> None:
+        async with self._safety_check_lock:
+            if time.monotonic() >= self._safety_check_time + SAFETY_CHECK_INTERVAL_SECONDS:
+                _, self._versioning_error = await asyncio.gather(self._check_ownership(), self._check_versioning())
+                self._safety_check_time = time.monotonic()
+        if self._versioning_error:
+            raise UnavailableError(self._versioning_error)
+
+    async def _check_ownership(self) -> None:
+        await asyncio.to_thread(lambda: self._owner_records.verify_owner(self._prefix, self._read_location()))
+
+    async def _check_versioning(self) -> str | None:
+        """Return an error message if a deleted object stays readable, because no purge could then be true (P8).
+
+        A version id alone proves nothing: some services return one although they keep no versions.
+        """
+        key = _create_probe_key()
+        with translate_errors():
+            version = (await obstore.put_async(self._store, key, b""))["version"]
+        await self._delete_keys([key])
+        if version in (None, "null"):
+            return None
+        with contextlib.suppress(NotFoundError):
+            try:
+                with translate_errors():
+                    await obstore.get_async(self._store, key, options={"version": str(version)})
+            except S3Error as error:
+                if error.status != HTTPStatus.FORBIDDEN:
+                    raise
+                return (
+                    f"S3: the bucket returns version ids; turn versioning off, or allow s3:GetObjectVersion ({error})"
+                )
+            return "S3: the bucket keeps deleted objects as versions; turn versioning off"
+        return None

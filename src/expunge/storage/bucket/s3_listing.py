@@ -1,0 +1,116 @@
+"""Lists one directory of a bucket, with evidence that the listing is complete.
+
+obstore parses an error document with status 200 as an empty last page, and does not expose the document. An empty
+reply is therefore no evidence. A listing is complete once one of these holds:
+
+- A request that starts before the directory's last known key returns no later one.
+- The entries of an ancestor do not include the directory.
+- A request that is not limited to the directory returns a later key. If the configured prefix has none, an empty object
+  is added at its end, which belongs to no cluster and is never deleted.
+
+The third is the last resort, because it needs permission to write, and obstore rejects a page in which another program
+has a key such as `a//b`. It covers an empty prefix, and services that list a directory whose keys have been deleted.
+"""
+
+import math
+from collections.abc import Generator, Sequence
+from typing import TYPE_CHECKING, Literal, NamedTuple
+
+import obstore
+from obstore.store import S3Store
+
+from expunge.storage.bucket.s3_client import S3Error, translate_errors
+
+if TYPE_CHECKING:
+    from obstore import ListResult, ObjectMeta
+
+# The name of every directory starts with a hexadecimal digit.
+END_KEY = "zz-end-of-listing"
+_PAGE_SIZE = 1000
+
+
+class _Request(NamedTuple):
+    """The reply is one page of the keys after `offset`, the entries directly in `path`, or empty for a write."""
+
+    kind: Literal["page", "entries", "write"]
+    path: str
+    offset: str | None = None
+
+
+def list_directory(root_store: S3Store, directory: str, max_count: float = math.inf) -> list[str]:
+    """Return the names below `directory`, or at least `max_count` of them. `root_store` has the configured prefix."""
+    requests = _generate_requests(directory, max_count)
+    request = next(requests)
+    with translate_errors():
+        while True:
+            reply = []
+            if request.kind == "page":
+                pages = obstore.list(root_store, request.path, offset=request.offset, chunk_size=_PAGE_SIZE)
+                reply = [item["path"] for item in next(pages, [])]
+            elif request.kind == "entries":
+                reply = _get_entries(obstore.list_with_delimiter(root_store, request.path))
+            else:
+                obstore.put(root_store, request.path, b"")
+            try:
+                request = requests.send(reply)
+            except StopIteration as result:
+                return list(result.value)
+
+
+async def list_directory_async(root_store: S3Store, directory: str) -> list[str]:
+    """Unlike `list_directory` in a thread, this can be cancelled while the bucket stalls."""
+    requests = _generate_requests(directory, math.inf)
+    request = next(requests)
+    with translate_errors():
+        while True:
+            reply = []
+            if request.kind == "page":
+                pages = obstore.list(root_store, request.path, offset=request.offset, chunk_size=_PAGE_SIZE)
+                reply = [item["path"] for item in await anext(pages, [])]
+            elif request.kind == "entries":
+                reply = _get_entries(await obstore.list_with_delimiter_async(root_store, request.path))
+            else:
+                await obstore.put_async(root_store, request.path, b"")
+            try:
+                request = requests.send(reply)
+            except StopIteration as result:
+                return list(result.value)
+
+
+def _get_entries(result: "ListResult[Sequence[ObjectMeta]]") -> list[str]:
+    return [*(f"{prefix}/" for prefix in result["common_prefixes"]), *(item["path"] for item in result["objects"])]
+
+
+def _generate_requests(directory: str, max_count: float) -> Generator[_Request, list[str], list[str]]:
+    prefix = f"{directory}/"
+    keys: list[str] = []
+    while page := (yield _Request("page", directory, keys[-2] if len(keys) > 1 else None)):
+        later_keys = [key for key in page if not keys or key > keys[-1]]
+        keys += later_keys
+        if not later_keys or len(keys) >= max_count:
+            return [key.removeprefix(prefix) for key in keys if key.startswith(prefix)]
+    if not keys and (yield from _is_absent(directory)):
+        return []
+
+    keys = []
+    offset = f"{directory}."  # obstore removes a trailing slash, and "." is the character before it.
+    for is_retry in (False, True):
+        if is_retry:
+            yield _Request("write", END_KEY)
+        while page := (yield _Request("page", "", offset)):
+            keys += [key for key in page if key.startswith(prefix)]
+            offset = page[-1]
+            if offset > prefix and not offset.startswith(prefix):
+                return [key.removeprefix(prefix) for key in keys]
+    raise S3Error(f"S3: the listing of {directory} is incomplete, because it lacks the key {END_KEY}")
+
+
+def _is_absent(directory: str) -> Generator[_Request, list[str], bool]:
+    while directory:
+        parent = directory.rpartition("/")[0]
+        if entries := (yield _Request("entries", parent)):
+            # After a full page, an error document may have ended the listing.
+            is_complete = len(entries) % _PAGE_SIZE != 0 or max(entries) > f"{directory}/"
+            return is_complete and f"{directory}/" not in entries
+        directory = parent
+    return False

@@ -1,0 +1,1 @@
+"""The metadata stores, and the commit log in them."""

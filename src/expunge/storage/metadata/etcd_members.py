@@ -1,0 +1,70 @@
+"""The member list of managed etcd. After UnavailableError, a change may have been applied."""
+
+import re
+from typing import Any, NamedTuple
+
+from aetcd import rpc
+
+from expunge.storage.metadata.etcd_connection import EtcdConnection, EtcdMember
+from expunge.transport.quorum import gather_replies
+
+# 3.5.1 to 3.5.19 store a promoted member as a learner, which 3.6 then believes (etcd-io/etcd#19557).
+_LOST_PROMOTION_VERSION_PATTERN = re.compile(r"3\.5\.([1-9]|1\d)\b")
+_VERSION_TIMEOUT_SECONDS = 1
+
+
+class EtcdMemberRecord(NamedTuple):
+    id: int
+    peer_url: str
+    is_learner: bool
+    has_started: bool
+
+
+async def list_etcd_members(connection: EtcdConnection) -> list[EtcdMemberRecord]:
+    # etcd 3.4 answers from the member's own state, so the member must first have applied a new entry of the log.
+    await connection.probe_cluster()
+    return _decode_members(await connection.call_once(_call_member_list))
+
+
+async def list_known_etcd_members(connection: EtcdConnection) -> list[EtcdMemberRecord]:
+    """Return one member's own list, which may be outdated but needs no quorum."""
+    return _decode_members(await connection.call_hedged(_call_member_list))
+
+
+def _call_member_list(member: EtcdMember, timeout_seconds: float) -> Any:
+    return member.cluster.MemberList(rpc.MemberListRequest(), timeout=timeout_seconds)
+
+
+def _decode_members(reply: Any) -> list[EtcdMemberRecord]:
+    # A member publishes its client URLs through the log, once it runs.
+    return [
+        EtcdMemberRecord(item.ID, item.peerURLs[0], item.isLearner, bool(item.clientURLs)) for item in reply.members
+    ]
+
+
+async def add_etcd_member(connection: EtcdConnection, peer_url: str, is_learner: bool) -> None:
+    request = rpc.MemberAddRequest(peerURLs=[peer_url], isLearner=is_learner)
+    await connection.call_once(lambda member, timeout: member.cluster.MemberAdd(request, timeout=timeout))
+
+
+async def read_etcd_versions(connection: EtcdConnection) -> list[str]:
+    """Return the versions of the members that answer."""
+    urls = connection.list_urls()
+    replies = await gather_replies(lambda url: connection.read_version(url, _VERSION_TIMEOUT_SECONDS), urls)
+    return list(replies.values())
+
+
+async def can_store_promotion(connection: EtcdConnection) -> bool:
+    versions = await read_etcd_versions(connection)
+    return bool(versions) and not any(map(_LOST_PROMOTION_VERSION_PATTERN.match, versions))
+
+
+async def promote_etcd_member(connection: EtcdConnection, member_id: int) -> None:
+    """etcd refuses this until the learner has caught up with the leader's log."""
+    request = rpc.MemberPromoteRequest(ID=member_id)
+    await connection.call_once(lambda member, timeout: member.cluster.MemberPromote(request, timeout=timeout))
+
+
+async def remove_etcd_member(connection: EtcdConnection, member_id: int) -> None:
+    request = rpc.MemberRemoveRequest(ID=member_id)
+    await connection.call_once(lambda member, timeout: member.cluster.MemberRemove(request, timeout=timeout))

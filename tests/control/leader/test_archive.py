@@ -1,0 +1,117 @@
+"""What waits for the ledger archive, as explicit event sequences."""
+
+import pytest
+from msgspec.structs import replace
+
+from expunge.control import events
+from expunge.control.erasure.archive_progress import MAX_LAG_SECONDS
+from expunge.control.leader.archive_writer import WRITE_INTERVAL_SECONDS
+from expunge.control.status.summary import create_status
+from tests.control.leader.test_leader import ScriptedDriver
+
+
+def run_iteration(driver, **tick_fields):
+    driver.send_event(events.Tick(**tick_fields))
+    if any(isinstance(command, events.Commit) for command in driver.commands):
+        driver.finish_commit()
+    while watermarks := driver.take_commands(events.WriteWatermark):
+        driver.send_event(events.WatermarkWritten(watermarks[0].commit_number))
+
+
+def confirm_append(driver, append):
+    driver.send_event(events.ArchiveUpdated(append, append.head.sequence, append.version))
+
+
+def check_acknowledgment_follows_its_record(driver):
+    (write,) = driver.take_commands(events.ArchiveFinishedErasures)
+    run_iteration(driver)
+    assert driver.get_erasure_state() == "queued"
+    driver.send_event(events.ArchiveUpdated(write, driver.machine.archive.sequence, driver.machine.archive.version))
+    run_iteration(driver)
+    assert driver.get_erasure_state() == "acknowledged"
+    assert write.erasures == [driver.machine.erasures.get_details("erasure")]
+
+
+def list_problem_codes(driver):
+    return [problem.code for problem in create_status(driver.machine, "node-0", 0).problems]
+
+
+@pytest.fixture
+def driver():
+    """A leader that has committed one erasure, and whose append of it to the archive is in progress."""
+    driver = ScriptedDriver(has_archive=True)
+    run_iteration(driver)
+    confirm_append(driver, *driver.take_commands(events.AppendToArchive))
+    driver.start_admission_commit(driver.submit_erasure("gateway"))
+    assert not driver.take_commands(events.AppendToArchive), "an entry is archived only after its commit"
+    driver.finish_commit()
+    assert {events.AppendToArchive, events.WriteWatermark} <= set(map(type, driver.commands))
+    return driver
+
+
+def test_acknowledgment_waits_for_the_append(driver):
+    for _ in range(3):
+        run_iteration(driver)
+    assert driver.get_erasure_state() == "queued"
+    confirm_append(driver, *driver.take_commands(events.AppendToArchive))
+    assert driver.leader.needs_iteration
+    run_iteration(driver)
+    check_acknowledgment_follows_its_record(driver)
+
+
+def test_acknowledgment_outwaits_an_outage_and_the_health_degrades(driver):
+    run_iteration(driver)
+    assert "archive_lagging" not in list_problem_codes(driver)
+    for elapsed_seconds in (MAX_LAG_SECONDS, 2 * driver.machine.config.erasure.deadline_seconds):
+        driver.now += elapsed_seconds
+        run_iteration(driver)
+        assert driver.get_erasure_state() == "queued"
+        assert "archive_lagging" in list_problem_codes(driver)
+    # The erasure is enforced, so the grantors have no countdown for it.
+    assert not driver.machine.erasures.unenforced and not driver.machine.erasures.list_requirements()
+
+    (append,) = driver.take_commands(events.AppendToArchive)
+    driver.send_event(events.ArchiveCommandFailed(append, "the directory did not answer"))
+    driver.now += WRITE_INTERVAL_SECONDS
+    run_iteration(driver)
+    assert driver.take_commands(events.AppendToArchive) == [append]
+    confirm_append(driver, append)
+    assert "archive_lagging" not in list_problem_codes(driver)
+    run_iteration(driver)
+    check_acknowledgment_follows_its_record(driver)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-archive-outage-delays-acknowledgment.md")
+def test_erasure_is_acknowledged_by_its_deadline_during_an_outage(driver):
+    for _ in range(9):
+        driver.now += driver.machine.config.erasure.deadline_seconds / 10
+        run_iteration(driver)
+    assert driver.get_erasure_state() == "acknowledged"
+
+
+def test_acknowledgment_waits_while_only_the_leader_sees_the_archive(driver):
+    confirm_append(driver, *driver.take_commands(events.AppendToArchive))
+    for _ in range(3):
+        run_iteration(driver, is_archive_shared=False)
+    assert driver.get_erasure_state() == "queued"
+    run_iteration(driver)
+    check_acknowledgment_follows_its_record(driver)
+
+
+def test_only_a_purge_waits_for_members_that_are_slow_to_verify_the_archive(driver):
+    confirm_append(driver, *driver.take_commands(events.AppendToArchive))
+    erasures = driver.machine.erasures
+
+    def write_records(is_archive_verified):
+        for _ in range(3):
+            run_iteration(driver, is_archive_verified=is_archive_verified)
+            for write in driver.take_commands(events.ArchiveFinishedErasures):
+                driver.send_event(events.ArchiveUpdated(write, 1, driver.machine.versions.header.version))
+        return driver.get_erasure_state()
+
+    assert write_records(is_archive_verified=False) == "acknowledged"
+    erasure = erasures.unfinished["erasure"]
+    erasure.record.status = replace(erasure.record.status, retrained_at=erasure.record.status.acknowledged_at)
+    erasures.record_purge(erasure, 0)
+    assert write_records(is_archive_verified=False) == "retrained"
+    assert write_records(is_archive_verified=True) == "purged"

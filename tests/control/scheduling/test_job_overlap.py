@@ -1,0 +1,75 @@
+"""A trainer takes its next job while the previous ones finish their writes."""
+
+import pytest
+
+from expunge import protocol
+from expunge.control.leader.polls import answer_poll
+from expunge.control.nodes.trainers import TRAINER_TIMEOUT_SECONDS
+from tests.support.control import TICK_SECONDS, ControlDriver
+
+
+def list_assigned_ids(driver):
+    return answer_poll(driver.machine, protocol.PollJobs("trainer-0", "node-0", []), True, driver.now).attempt_ids
+
+
+def announce_job(driver):
+    (job,) = driver.list_jobs()
+    driver.run_iteration(*[protocol.AnnounceJobEnd(job.attempt_id)] * 2)
+    return job
+
+
+def test_announced_jobs_stay_assigned_and_their_number_is_bounded():
+    driver = ControlDriver(shard_count=12, trainer_count=1)
+    driver.erase(*range(12))
+    jobs = [announce_job(driver) for _ in range(protocol.MAX_ENDING_JOBS + 1)]
+    assert list_assigned_ids(driver) == [job.attempt_id for job in jobs]
+    driver.run_iteration(driver.create_result(jobs[0]))
+    assert list_assigned_ids(driver) == [job.attempt_id for job in jobs[1:]]
+    driver.advance_time(TICK_SECONDS)
+    assert driver.machine.shards[jobs[0].snapshot.shard_index].record.trained_sequence == 1
+
+
+def test_announced_job_of_a_timed_out_trainer_is_closed():
+    driver = ControlDriver(trainer_count=1)
+    driver.erase(0)
+    job = announce_job(driver)
+    driver.trainer_ids = ["trainer-1"]
+    driver.advance_time(TRAINER_TIMEOUT_SECONDS + 1)
+    assert job.attempt_id not in driver.machine.trainers.open_shards
+    assert [job.snapshot.shard_index for job in driver.list_jobs()] == [0]
+
+
+def test_announced_audit_has_no_slot_for_an_erasure_to_take():
+    driver = ControlDriver(trainer_count=1)
+    driver.run_iteration(protocol.RequestAudit(7))
+    driver.advance_time(TICK_SECONDS)
+    audit_job = announce_job(driver)
+    driver.erase(0, 1)
+    assert audit_job.attempt_id in list_assigned_ids(driver)
+    assert len(driver.list_jobs()) == 1
+
+
+@pytest.mark.parametrize(
+    ("record_count", "training_seconds", "expected_count"), [(300, 0.001, 8), (300, 1, 1), (10**5, 0.02, 1)]
+)
+def test_wave_gives_a_trainer_several_jobs_at_once_only_if_they_are_tiny(
+    record_count, training_seconds, expected_count
+):
+    driver = ControlDriver(trainer_count=1, record_count=record_count, training_seconds=training_seconds)
+    driver.erase(*list(range(8)) * 8)
+    assert len(list_assigned_ids(driver)) == expected_count
+
+
+def test_job_for_live_records_needs_only_its_assignment_and_its_report():
+    driver = ControlDriver(trainer_count=1)
+    driver.ingest_batch([0])
+    driver.advance_time(TICK_SECONDS)
+    (job,) = driver.list_jobs()
+    assert not job.should_announce_end
+    poll = protocol.PollJobs("trainer-0", "node-0", [job.attempt_id])
+    driver.finish_jobs()
+    assert answer_poll(driver.machine, poll, False, driver.now) is None
+    driver.erase(1)
+    assignment = answer_poll(driver.machine, poll, False, driver.now)
+    assert job.attempt_id not in assignment.attempt_ids
+    assert [new_job.should_announce_end for new_job in assignment.new_jobs] == [True]

@@ -1,0 +1,148 @@
+"""The ledger archive, on a directory and on a bucket."""
+
+import asyncio
+import shutil
+
+import pytest
+
+from expunge.errors import InvariantError, UnavailableError
+from expunge.formats import ErasureDetails, ErasureStatus, LedgerEntry, LedgerErasure, LedgerHead
+from expunge.storage.archive import ledger_archive
+from expunge.storage.archive.backends import open_archive_files
+from expunge.storage.archive.ledger_archive import ArchiveLocation
+from expunge.storage.archive.ownership import find_archive_by_location
+from expunge.storage.ledger.client import create_entry_item, get_entry_head
+from expunge.storage.owner import ClusterLocation, Owner
+
+OWNER = Owner(("a:1", "b:1", "c:1"), generation=1)
+BLOCK_SIZE = 10
+
+
+class RecordingFiles:
+    """Records the name and the first argument of each call."""
+
+    def __init__(self, files):
+        self._files, self.calls = files, []
+
+    def __getattr__(self, name):
+        def call_method(*arguments):
+            self.calls.append((name, arguments[0]))
+            return getattr(self._files, name)(*arguments)
+
+        return call_method
+
+
+@pytest.fixture(autouse=True)
+def use_small_blocks(monkeypatch):
+    monkeypatch.setattr(ledger_archive, "SEQUENCES_PER_BLOCK", BLOCK_SIZE)
+
+
+@pytest.fixture(params=["directory", "bucket"])
+def files(request, tmp_path):
+    location = str(tmp_path / "archive") if request.param == "directory" else request.getfixturevalue("garage").config
+    return RecordingFiles(open_archive_files(location, "cluster"))
+
+
+def create_chain(length, label="erasure"):
+    items, head = [], LedgerHead()
+    for sequence in range(1, length + 1):
+        erasure = LedgerErasure(f"{label}-{sequence}", 0, bytes(32), bytes(2))
+        items.append(create_entry_item(LedgerEntry(1, sequence, head.digest, sequence, b"", [erasure])))
+        head = get_entry_head(items[-1])
+    return items
+
+
+async def write_archive(files, items):
+    archive = await ArchiveLocation(files).create_archive(OWNER)
+    for version, item in enumerate(items, start=1):
+        await archive.append_entries([item], version)
+    return archive
+
+
+async def reopen_archive(files):
+    return await find_archive_by_location(ArchiveLocation(files), ClusterLocation(OWNER))
+
+
+async def read_chain(files):
+    archive = await reopen_archive(files)
+    return [item async for page in archive.iterate_intact_entries() for item in page][::-1]
+
+
+async def test_archive_is_opened_from_its_last_block_and_compaction_keeps_its_content(files):
+    items = create_chain(4 * BLOCK_SIZE + 5)
+    archive = await write_archive(files, items)
+    erasures = [ErasureDetails(ErasureStatus(f"erasure-{sequence}", sequence, 1, 0), []) for sequence in range(1, 13)]
+    for details in erasures:
+        await archive.put_erasures([details])
+    reopened = await reopen_archive(files)
+    assert (reopened.head, reopened.version) == (get_entry_head(items[-1]), len(items))
+
+    await archive.write_watermark(1000)
+    await archive.compact_block(0)
+    files.calls.clear()
+    reopened = await reopen_archive(files)
+    assert (reopened.head, reopened.version) == (archive.head, 1000)
+    assert [name for name, _ in files.calls] == ["list_names", "read_file", *["list_names"] * 4]
+    for kind in ("entries", "erasures"):
+        assert len(await files.list_names(f"{archive.id}/000000_{kind}_000000000")) == 1
+    assert await read_chain(files) == items
+    stored = [details async for page in reopened.iterate_erasures(3, 11) for details in page]
+    assert sorted(stored, key=lambda details: details.status.sequence) == erasures[2:11]
+
+
+async def test_late_writes_of_a_deposed_leader_remove_nothing(files):
+    items = create_chain(BLOCK_SIZE + 3)
+    deposed_archive = await write_archive(files, items[:2])
+    archive = await reopen_archive(files)
+    await archive.append_entries(items[2:], 50)
+    await archive.write_watermark(60)
+    await deposed_archive.append_entries(items[2:3], 3)
+    await deposed_archive.write_watermark(4)
+    assert (await reopen_archive(files)).version == 60
+    assert await read_chain(files) == items
+    with pytest.raises(InvariantError):
+        await deposed_archive.append_entries(items[4:], 5)
+
+
+async def test_new_generation_replaces_the_chain_only_when_it_is_complete(files):
+    old_items, new_items = create_chain(5), create_chain(3, "other")
+    successor = (await write_archive(files, old_items)).create_generation(b"branch")
+    await successor.append_entries(new_items, 1)
+    assert await read_chain(files) == old_items
+    await successor.write_watermark(1)
+    assert await read_chain(files) == new_items
+    assert (await reopen_archive(files)).version == 5
+
+
+async def test_archive_follows_hosts_that_are_replaced_one_at_a_time(tmp_path):
+    files = open_archive_files(str(tmp_path), "cluster")
+    location, archive = ArchiveLocation(files), await write_archive(files, create_chain(1))
+    assert await find_archive_by_location(location, ClusterLocation(Owner(("x:1", "y:1", "z:1")))) is None
+    for hosts in [("b:1", "c:1", "x:1"), ("c:1", "x:1", "y:1"), ("x:1", "y:1", "z:1")]:
+        assert (await find_archive_by_location(location, ClusterLocation(Owner(hosts)))).id == archive.id
+        await archive.write_owner(Owner(hosts, generation=1))
+    copy_archive = await location.create_archive(OWNER)
+    assert (copy_archive.id != archive.id, copy_archive.head) == (True, LedgerHead())
+
+
+async def test_damaged_or_unmounted_archive_raises_an_error(tmp_path):
+    files, items = open_archive_files(str(tmp_path), "cluster"), create_chain(3)
+    archive = await write_archive(files, items[:2])
+    path = min(tmp_path.glob("*/*/*_entries_*/*"))
+    path.write_bytes(path.read_bytes()[:-1] + b"\x01")
+    assert await read_chain(files) == [items[1]]
+    path.unlink()
+    assert await read_chain(files) == [items[1]]
+    shutil.rmtree(tmp_path / "cluster")
+    with pytest.raises(UnavailableError):
+        await archive.append_entries(items[2:], 3)
+    assert not any(tmp_path.iterdir())
+
+
+async def test_concurrent_writes_leave_one_change_number_and_remove_leaked_ones(files):
+    archive = await write_archive(files, [])
+    for change_number in (1, 2):
+        await files.write_file(f"{archive.id}/changes/{change_number}", b"")
+    archive = await reopen_archive(files)
+    await asyncio.gather(*map(archive.write_change_number, (3, 5, 4)))
+    assert await files.list_names(f"{archive.id}/changes") == ["5"]

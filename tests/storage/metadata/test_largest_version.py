@@ -1,0 +1,46 @@
+"""A version that changes every voter of the largest catalog fits into one transaction."""
+
+import random
+
+import pytest
+
+from expunge import formats
+from expunge.catalog import MAX_ENSEMBLE_COUNT, MAX_SHARD_COUNT, Catalog, EnsembleDefinition
+from expunge.config import EnsembleConfig, TrainingSpecification
+from expunge.control.state.entities import Shard, ShardRecord
+from expunge.control.state.shard_table import ShardTable
+from expunge.control.state.write_batch import WriteBatch
+from expunge.control.versions.tracker import VersionTracker
+from expunge.storage.metadata.commit_log import MAX_PART_BYTES
+from expunge.storage.metadata.interface import check_write_limits
+from tests.storage.metadata.test_commit_log import FaultyStore, take_over
+
+
+class LimitedStore(FaultyStore):
+    async def compare_and_write(self, expected, writes, deleted_ranges=()):
+        check_write_limits(expected, writes, deleted_ranges)
+        return await super().compare_and_write(expected, writes, deleted_ranges)
+
+
+def create_voting_shard(index, generator):
+    attempt_id = (1000 << formats.EPOCH_SHIFT) + generator.getrandbits(32)
+    key = formats.create_object_key(formats.get_shard_group(index), attempt_id, "model")
+    reference = formats.ObjectReference(key, generator.getrandbits(24), generator.randbytes(32))
+    model = formats.ModelReference(reference, b"", 0, 0, 1, generator.getrandbits(64))
+    return Shard(ShardRecord(index, model=model))
+
+
+# A restore can add a deleted ensemble to a full catalog.
+@pytest.mark.parametrize("ensemble_count", [1, 3, MAX_ENSEMBLE_COUNT, MAX_ENSEMBLE_COUNT + 1])
+async def test_all_voter_pages_are_committed_beside_a_large_entry(ensemble_count):
+    specification, generator = TrainingSpecification(EnsembleConfig(shard_count=MAX_SHARD_COUNT)), random.Random(0)
+    ensembles = tuple(EnsembleDefinition(1000 + index, f"e{index}", specification) for index in range(ensemble_count))
+    shards = [create_voting_shard(index, generator) for ensemble in ensembles for index in ensemble.shard_indexes]
+    write_batch, store = WriteBatch(), LimitedStore()
+    versions = VersionTracker(write_batch, {}, ShardTable(Catalog(1, ensembles[-1].id, 1000, ensembles), shards))
+    write_batch.save("large", bytes(MAX_PART_BYTES - 8192))
+    changes = write_batch.take_changes()
+    await (await take_over(store, b"first")).commit(changes)
+    assert (await take_over(store, b"second")).state == changes.state
+    for index, page in versions.create_snapshot().pages.items():
+        assert formats.decode_voter_page(store.values[formats.get_voter_page_key(index)]) == page
