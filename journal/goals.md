@@ -2,12 +2,12 @@
 
 [Performance](../docs/performance.md) names the hardware. W is `benchmarks/wave_recovery.py`. The full-size runs are of c7d34bb, which only
 restore and ensemble fixes follow. Other rows are from the commits that their entries name. The figures of 37dd66a are in
-[its own entry](final-measurements.md); those not repeated here, such as the comparison with Triton and the scale-out of
+[its own entry](decisions/final-measurements.md); those not repeated here, such as the comparison with Triton and the scale-out of
 predictions, were not measured again.
 
 ## The wave
 
-Entries: [full size](full-scale-wave.md), [medium](release-comparison.md), [the job](job-data-path.md), [acknowledgments](individual-erasure-latency.md).
+Entries: [full size](decisions/full-scale-wave.md), [medium](decisions/release-comparison.md), [the job](decisions/job-data-path.md), [acknowledgments](decisions/individual-erasure-latency.md).
 
 | Goal | Measured | Command | Verdict and cause |
 |---|---|---|---|
@@ -29,7 +29,7 @@ Entries: [full size](full-scale-wave.md), [medium](release-comparison.md), [the 
 
 ## Real models
 
-Entries: [workers](workers.md), [serving](plug-in-serving.md), [the neural wave](neural-wave.md), [subword](subword-model.md).
+Entries: [workers](decisions/workers.md), [serving](decisions/plug-in-serving.md), [the neural wave](decisions/neural-wave.md), [subword](decisions/subword-model.md).
 
 | Goal | Measured | Command | Verdict and cause |
 |---|---|---|---|
@@ -46,7 +46,7 @@ Entries: [workers](workers.md), [serving](plug-in-serving.md), [the neural wave]
 
 ## Failures, age and change
 
-Entries: [failover](failover-backlog.md), [the quorum](quorum-changes.md), [overload](overload.md), [age](tombstone-runs.md), [builds](build-priority.md).
+Entries: [failover](decisions/failover-backlog.md), [the quorum](decisions/quorum-changes.md), [overload](decisions/overload.md), [age](decisions/tombstone-runs.md), [builds](decisions/build-priority.md).
 
 | Goal | Measured | Command | Verdict and cause |
 |---|---|---|---|

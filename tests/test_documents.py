@@ -9,9 +9,10 @@ from expunge.cli.main import COMMANDS
 
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[1]
 PACKAGE_DIRECTORY = REPOSITORY_DIRECTORY / "src" / "expunge"
+JOURNAL_DIRECTORY = REPOSITORY_DIRECTORY / "journal"
 PAGES = sorted(
     str(path.relative_to(REPOSITORY_DIRECTORY))
-    for pattern in ("*.md", "docs/*.md", "benchmarks/*.md", "faults/*.md", "journal/*.md")
+    for pattern in ("*.md", "docs/**/*.md", "benchmarks/*.md", "faults/*.md", "journal/**/*.md")
     for path in REPOSITORY_DIRECTORY.glob(pattern)
 )
 # A path starts with a directory of the repository or of the package, and may end with the name of a test.
@@ -52,6 +53,8 @@ def list_missing_paths(text: str) -> list[str]:
 def test_links_lead_to_existing_files_and_headings(page):
     path = REPOSITORY_DIRECTORY / page
     links = re.findall(r"\]\((?!https?:)([^)\s]+)\)", read_prose(path))
+    if page.startswith("journal/"):  # An entry links to the manual and the code of its own time.
+        links = [link for link in links if (path.parent / link).resolve().is_relative_to(JOURNAL_DIRECTORY)]
     assert [link for link in links if not is_valid_link(path, link)] == []
 
 
@@ -63,7 +66,7 @@ def test_named_files_and_tests_exist(page):
 
 def test_documents_that_the_source_names_exist():
     source = "".join(path.read_text() for path in PACKAGE_DIRECTORY.rglob("*.py"))
-    names = set(re.findall(r"\b(?:docs|journal)/[\w-]+\.md", source))
+    names = set(re.findall(r"\b(?:docs|journal)/[\w/-]+\.md", source))
     assert names
     assert [name for name in names if not (REPOSITORY_DIRECTORY / name).exists()] == []
 
@@ -74,17 +77,13 @@ def test_missing_targets_are_detected():
     assert not is_valid_link(REPOSITORY_DIRECTORY / "README.md", "docs/reference.md#absent")
 
 
-def test_readme_links_to_every_page():
-    readme = (REPOSITORY_DIRECTORY / "README.md").read_text()
-    assert [page for page in PAGES if page.startswith("docs/") and f"({page})" not in readme] == []
-
-
 def test_reference_lists_every_command():
     reference = (REPOSITORY_DIRECTORY / "docs" / "reference.md").read_text()
     assert [name for name, _, _ in COMMANDS if not re.search(rf"`{name}[` ]", reference)] == []
 
 
-def test_journal_index_links_to_every_entry():
-    index = (REPOSITORY_DIRECTORY / "journal" / "README.md").read_text()
-    names = [page.removeprefix("journal/") for page in PAGES if page.startswith("journal/")]
+@pytest.mark.parametrize("directory", ["docs/", "journal/"])
+def test_index_links_to_every_page(directory):
+    index = (REPOSITORY_DIRECTORY / directory / "README.md").read_text()
+    names = [page.removeprefix(directory) for page in PAGES if page.startswith(directory)]
     assert [name for name in names if f"({name})" not in index] == ["README.md"]

@@ -131,7 +131,7 @@ PROFILES = {
     ),
     "small": Profile(),
     "many-shards": Profile(shards=1024, slots_per_node=4),
-    # More slots hardly shorten a wave on 32 CPUs, and delay predictions (journal/release-comparison.md).
+    # More slots hardly shorten a wave on 32 CPUs, and delay predictions (journal/decisions/release-comparison.md).
     "medium": dataclasses.replace(_MEDIUM, slots_per_node=6),
     "full": _FULL,
     "production": _PRODUCTION,

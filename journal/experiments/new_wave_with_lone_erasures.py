@@ -1,4 +1,4 @@
-"""The simulations behind "A wave of new accounts with individual erasures" in journal/scheduling.md.
+"""The simulations behind "A wave of new accounts with individual erasures" in journal/decisions/scheduling.md.
 
 Usage: python journal/experiments/new_wave_with_lone_erasures.py
 """

@@ -1,4 +1,4 @@
-"""The real-cluster measurements of journal/sdk-failover.md: one node is frozen or killed under load."""
+"""The real-cluster measurements of journal/decisions/sdk-failover.md: one node is frozen or killed under load."""
 
 import asyncio
 import signal

@@ -1,4 +1,4 @@
-"""The measurements of journal/sdk-failover.md, against three minimal servers that send a fixed reply."""
+"""The measurements of journal/decisions/sdk-failover.md, against three minimal servers that send a fixed reply."""
 
 import asyncio
 import contextlib

@@ -1,4 +1,4 @@
-"""Which statistic beside its weight a feature of `subword` needs: the rules of journal/subword-version-2.md.
+"""Which statistic beside its weight a feature of `subword` needs: the rules of journal/decisions/subword-version-2.md.
 
 python journal/experiments/subword_statistics.py DATA_DIRECTORY
 

@@ -1,4 +1,4 @@
-"""The CPU time of the leader's turns while 50,000 single erasures are queued. See journal/scheduling.md.
+"""The CPU time of the leader's turns while 50,000 single erasures are queued. See journal/decisions/scheduling.md.
 
 A turn runs every 5 ms of simulated time for 10 s after the wave has arrived, and the slots finish 200 jobs a second.
 """

@@ -1,6 +1,6 @@
 """Run the waves of `benchmarks/wave_recovery.py`, and print who used the CPUs and the disk in each phase.
 
-It takes the same flags, checks no promise, and needs Linux. journal/disk-contention.md has the results.
+It takes the same flags, checks no promise, and needs Linux. journal/decisions/disk-contention.md has the results.
 """
 
 import asyncio

@@ -1,4 +1,4 @@
-"""The simulations behind journal/scheduling.md and journal/placement-and-slices.md.
+"""The simulations behind journal/decisions/scheduling.md and journal/decisions/placement-and-slices.md.
 
 Usage: python journal/experiments/wave_scheduling.py {policies,tuning,placement,slices}
 

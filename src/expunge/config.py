@@ -110,7 +110,7 @@ class ServingConfig(Section, frozen=True):
     # After SIGTERM, gateways and predictors fail readiness and keep serving for this long.
     drain_seconds: Annotated[float, Meta(ge=0, le=5)] = 0.25
     # Lets a new cluster start with a plug-in that fails `check-model`. It is off because such a model can break P3 and
-    # P5 (journal/plug-in-determinism.md). Turn it on while developing a plug-in.
+    # P5 (journal/decisions/plug-in-determinism.md). Turn it on while developing a plug-in.
     allow_nonconforming_model: bool = False
 
 
@@ -121,7 +121,7 @@ class TrainingConfig(Section, frozen=True):
     # Each shard is audited in the background at this interval. 0 disables background audits.
     audit_interval_seconds: NonNegativeSeconds = 86400
     # Linux only: trainers run under SCHED_IDLE. On saturated CPUs that cuts the prediction p99 during a wave to a
-    # quarter. It is off because the wave then takes about 1.7 times as long (journal/predictor-tail-latency.md). Turn
+    # quarter. It is off because the wave then takes about 1.7 times as long (journal/decisions/predictor-tail-latency.md). Turn
     # it on where predictors share busy CPUs with trainers, and latency matters more than recovery time.
     idle_priority: bool = False
 

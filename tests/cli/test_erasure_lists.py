@@ -547,7 +547,7 @@ def test_title_needs_no_flag_although_its_numbers_are_users(erase_list, title, u
     assert erase_list(title + "\nuser_id,note\n{},\n{},\n".format(*user_ids), SEQUENTIAL_IDS) == set(user_ids)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-lists-line-has-the-form-of-another-kind.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/lists-line-has-the-form-of-another-kind.md")
 @pytest.mark.parametrize(
     ("text", "expected_ids"),
     [
@@ -581,7 +581,7 @@ def test_joined_id_above_the_header_is_not_skipped(erase_list, line):
 
 
 UNUSUAL_NAME_FAILURE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-lists-unusual-name-is-refused.md"
+    strict=True, raises=AssertionError, reason="journal/bugs/lists-unusual-name-is-refused.md"
 )
 
 

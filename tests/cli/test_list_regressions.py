@@ -87,7 +87,7 @@ def test_second_header_with_the_id_heading_in_another_column_is_refused(erase_li
     assert erase_list(["user_id,reason", *lines], []) == set()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-lists-unusual-name-is-refused.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/lists-unusual-name-is-refused.md")
 def test_last_request_whose_user_name_alone_has_no_digit_is_erased(erase_list):
     requests = {"4711": "ann92", "5120": "bob_7", "6033": "carol"}
     assert erase_list(["user_id,username", *map(",".join, requests.items())], requests) == set(requests)

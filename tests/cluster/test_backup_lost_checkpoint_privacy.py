@@ -13,7 +13,7 @@ from tests.support.waiting import WAIT_SECONDS
 
 
 @pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="journal/bug-backup-lost-checkpoints-identify-purged-user.md"
+    strict=False, raises=AssertionError, reason="journal/bugs/backup-lost-checkpoints-identify-purged-user.md"
 )
 def test_checkpoint_counts_in_a_backup_do_not_identify_the_shard_of_a_purged_user(start_cluster, tmp_path):
     """Not strict: the kill must precede the end of the store's write delay."""

@@ -47,7 +47,7 @@ def test_new_container_and_snapshot_start_without_a_flag(start_directory, tmp_pa
     assert start_directory("second")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-archive-cloned-disk.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/archive-cloned-disk.md")
 def test_cloned_disk_on_another_machine_is_refused(start_directory):
     start_directory("first")
     with suppress(InvalidInputError):

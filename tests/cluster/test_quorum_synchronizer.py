@@ -275,7 +275,7 @@ async def test_empty_members_found_no_quorum_beside_a_listed_one(tmp_path, peer_
     assert synchronizer.quorum == peer_records["d"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-quorum-empty-node-proposes-rehearsal.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/quorum-empty-node-proposes-rehearsal.md")
 async def test_empty_node_ignores_a_copy_on_a_proposed_member(tmp_path, peer_records):
     config = Config(cluster=ClusterConfig(nodes=create_nodes("abcde")))
     synchronizer = QuorumSynchronizer(Deployment(tmp_path, config, generate_secrets(), node_name="a"))

@@ -14,7 +14,7 @@ cluster = test_nginx.cluster
 RECORD = {"user_id": "u1", "text": "hello", "label": 0}
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="journal/bug-nginx-ingest-hides-store-loss.md")
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="journal/bugs/nginx-ingest-hides-store-loss.md")
 def test_ingest_reports_paused_stores(cluster, tmp_path):
     """Not strict: a gateway without an open connection to the stores refuses sooner."""
     port = find_free_port()
@@ -30,7 +30,7 @@ def test_ingest_reports_paused_stores(cluster, tmp_path):
     assert "nodes must succeed" in str(error.value)
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="journal/bug-nginx-ingest-gets-502-without-leader.md")
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="journal/bugs/nginx-ingest-gets-502-without-leader.md")
 def test_ingest_gets_503_without_a_leader_if_the_last_gateway_is_down(cluster, tmp_path):
     """Not strict: the order of nginx's tries depends on `fail_timeout`."""
     port = find_free_port()

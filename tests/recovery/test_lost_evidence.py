@@ -21,7 +21,7 @@ def restore_status_without_metadata(driver, erasure_id):
     return plan.erasures.erasures[erasure_id].status
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-restore-twice-lowers-the-epoch.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/restore-twice-lowers-the-epoch.md")
 def test_second_restore_of_one_backup_without_an_archive_follows_a_restore_in_between():
     driver = ControlDriver()
     evidence = collect_evidence(

@@ -60,7 +60,7 @@ def test_last_id_of_a_long_list_is_searched(monkeypatch):
     assert isinstance(asyncio.run(check_with_search(monkeypatch, search, user_ids, id_type="auto")), DamagedIdError)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-ids-damaged-spelling-search-is-partial.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/ids-damaged-spelling-search-is-partial.md")
 def test_erasure_does_not_succeed_if_its_search_has_failed(monkeypatch):
     search = AsyncMock(side_effect=UnavailableError("no store answers"))
     assert asyncio.run(check_with_search(monkeypatch, search, ["7"])) is not None

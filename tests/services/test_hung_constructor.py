@@ -12,7 +12,7 @@ from tests.services.test_trainer_watchdog import create_job
 from tests.support.model_plugins import ByteModel
 from tests.support.waiting import WAIT_SECONDS
 
-KNOWN_BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-jobs-hung-constructor.md")
+KNOWN_BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/jobs-hung-constructor.md")
 
 
 # The expected failure lasts for its whole `timeout_seconds`.

@@ -98,7 +98,7 @@ class BlockedScoring:
 
 
 RESTART_LIMIT_BUG = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-serving-slow-request-fails-under-erasures.md"
+    strict=True, raises=AssertionError, reason="journal/bugs/serving-slow-request-fails-under-erasures.md"
 )
 
 
@@ -234,7 +234,7 @@ async def test_active_version_is_loaded_after_a_later_one(tmp_path: Path, is_kno
         assert (prediction["version"], prediction["scores"]) == (3, plane.compute_scores(["free money"]))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-serving-restarted-grantors.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/serving-restarted-grantors.md")
 async def test_predictions_continue_if_two_grantors_restart_without_a_leader(tmp_path):
     async with start_predictor(tmp_path, wait_limits=WaitLimits()) as running:
         plane = running.plane

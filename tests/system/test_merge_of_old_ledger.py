@@ -40,6 +40,6 @@ def merged_nodes(tmp_path):
         yield nodes
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-restore-ignores-ledger-of-old-member.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/restore-ignores-ledger-of-old-member.md")
 def test_merge_applies_the_erasures_of_an_old_member(merged_nodes):
     assert count_suppressed_records(merged_nodes, "erased") == 1

@@ -23,7 +23,7 @@ class ConstructorSeededModel(SeededModel):
 
 # Not strict, because the second job can arrive before or after the long slice.
 OPEN_BUG = pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="journal/bug-jobs-plug-in-import-runs-at-once.md"
+    strict=False, raises=AssertionError, reason="journal/bugs/jobs-plug-in-import-runs-at-once.md"
 )
 
 

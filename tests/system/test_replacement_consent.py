@@ -9,7 +9,7 @@ from tests.support.disks import create_canary
 from tests.support.waiting import wait_until
 from tests.system.test_cluster_identity import NodeSet
 
-OPEN_BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-restore-lost-ledger-directory.md")
+OPEN_BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/restore-lost-ledger-directory.md")
 
 
 @pytest.mark.parametrize(

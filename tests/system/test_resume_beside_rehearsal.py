@@ -22,7 +22,7 @@ def nodes(tmp_path):
         yield nodes
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-quorum-resume-refused-beside-rehearsal.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/quorum-resume-refused-beside-rehearsal.md")
 def test_resume_ignores_the_quorum_of_a_rehearsal(nodes):
     result = run_expunge("quorum", "resume", "--data-directory", nodes.directory / "a")
     assert result.returncode == 0, result.stderr

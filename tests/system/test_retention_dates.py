@@ -8,7 +8,7 @@ from tests.support.system import create_config
 from tests.support.waiting import WAIT_SECONDS
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-retention-earlier-undated-correction.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/retention-earlier-undated-correction.md")
 def test_old_record_that_was_corrected_without_a_date_expires(start_cluster):
     cluster = start_cluster(create_config(), node_count=1)
     record = {"user_id": "u1", "record_id": "r1", "text": "free money", "label": 1}

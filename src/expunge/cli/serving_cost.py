@@ -13,7 +13,7 @@ from expunge.models.ensemble import Ensemble, create_ensemble
 from expunge.models.fused_ensemble import FusedEnsemble
 from expunge.models.registry import load_model
 
-# Fitted to one run of benchmarks/plug_in_serving.py for each of three models (journal/plug-in-serving.md).
+# Fitted to one run of benchmarks/plug_in_serving.py for each of three models (journal/decisions/plug-in-serving.md).
 REQUEST_SECONDS = 20e-6
 # The model's time in a predictor, over its time in the loop below.
 MODEL_TIME_RATIO = 1.3

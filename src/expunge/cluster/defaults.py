@@ -53,7 +53,7 @@ def _select_model_name(config: Config, omitted_keys: Collection[str]) -> str:
         return "subword" if ensemble.aggregation == "count_weighted" else "logistic"
     if "model.options" not in omitted_keys:
         return "logistic"
-    # `subword` takes no vectors, and loses a campaign that only a few shards saw (journal/subword-model.md).
+    # `subword` takes no vectors, and loses a campaign that only a few shards saw (journal/decisions/subword-model.md).
     return "logistic" if ensemble.feature_count or ensemble.placement == "id_block" else "subword"
 
 

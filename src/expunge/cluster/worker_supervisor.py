@@ -1,7 +1,7 @@
 """Runs the processes of one worker.
 
 They are forked from this process after it has loaded the libraries, the kernels and the tombstones. A slot therefore
-starts in milliseconds, and shares most of its memory (journal/workers.md).
+starts in milliseconds, and shares most of its memory (journal/decisions/workers.md).
 """
 
 import asyncio

@@ -2,7 +2,7 @@
 
 That takes seconds when the admission queue is full, and a leader that commits nothing for that long is deposed. A
 standby therefore decodes each change as it follows the log, and links the erasures to their shards while it waits for
-the leader's timeout. Its takeover succeeds only if the state is still the same (journal/failover-backlog.md).
+the leader's timeout. Its takeover succeeds only if the state is still the same (journal/decisions/failover-backlog.md).
 """
 
 from collections.abc import Mapping

@@ -1,7 +1,7 @@
 """Replica placement: rendezvous hashing, with the owners of each object in different zones.
 
 Without zones, each node is its own, and a change of membership moves only the copies of the node that changed. Once
-every node has a zone, the shards are also balanced exactly, which moves more copies (journal/zones.md).
+every node has a zone, the shards are also balanced exactly, which moves more copies (journal/decisions/zones.md).
 """
 
 import functools

@@ -9,7 +9,7 @@ In order of priority:
    retrained anyway drops no shard.
 5. Retrain once for all pending erasures of a shard. New data and purging keep a share of the slots.
 
-`fences.py` and `dispatcher.py` apply them. journal/scheduling.md has the measurements behind the constants.
+`fences.py` and `dispatcher.py` apply them. journal/decisions/scheduling.md has the measurements behind the constants.
 """
 
 import functools

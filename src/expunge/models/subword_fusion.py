@@ -1,4 +1,4 @@
-"""The fusions of `subword` version 2. journal/subword-version-2.md has the measurements behind the constants.
+"""The fusions of `subword` version 2. journal/decisions/subword-version-2.md has the measurements behind the constants.
 
 With 4,096 = 2^12 voters, sums of weights and of counts (16 bits each) fit int32.
 """

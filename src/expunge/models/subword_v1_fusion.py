@@ -1,4 +1,4 @@
-"""The aggregation `count_weighted` for `subword` version 1. journal/subword-model.md explains its constants.
+"""The aggregation `count_weighted` for `subword` version 1. journal/decisions/subword-model.md explains its constants.
 
 With 4,096 = 2^12 voters, sums of weights and of counts (16 bits each) fit int32.
 """

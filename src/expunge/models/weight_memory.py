@@ -1,7 +1,7 @@
 """Voters' weights in immutable memory that processes can share, and that a model can index as stacked arrays.
 
 Each voter is a sealed memory file. A stack is a range of addresses into which those files are mapped at a fixed stride,
-so replacing one voter copies nothing, and the pages of the others stay mapped (journal/plug-in-serving.md).
+so replacing one voter copies nothing, and the pages of the others stay mapped (journal/decisions/plug-in-serving.md).
 """
 
 import ctypes

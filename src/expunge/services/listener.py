@@ -1,7 +1,7 @@
 """Accepts connections in batches.
 
 libuv accepts one connection for each iteration of the event loop. A busy server's iteration takes milliseconds, so
-the clients that fail over to it would queue for hundreds of milliseconds (journal/predictor-http.md).
+the clients that fail over to it would queue for hundreds of milliseconds (journal/decisions/predictor-http.md).
 """
 
 import asyncio

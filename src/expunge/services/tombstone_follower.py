@@ -2,7 +2,7 @@
 
 Old entries are runs in the node's files, and recent ones are in this process's memory. Once those are many, a
 background task moves them to a file, or finds that another process has. So neither the start-up time nor the private
-memory of a process depends on the cluster's age (journal/tombstone-runs.md).
+memory of a process depends on the cluster's age (journal/decisions/tombstone-runs.md).
 
 A worker has no directory, and keeps every run in memory.
 

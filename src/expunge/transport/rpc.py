@@ -57,7 +57,7 @@ _HANDSHAKE_TIMEOUT_SECONDS = 30
 _MAX_TOKEN_BYTES = 4096
 _CONNECT_TIMEOUT_SECONDS = 3
 # A connection is replaced once it has had no answer for this long. With a shorter time, the pings of 130 processes kept
-# an overloaded store busy with TLS handshakes for ever (journal/production-wave.md).
+# an overloaded store busy with TLS handshakes for ever (journal/decisions/production-wave.md).
 _MAX_SILENCE_SECONDS = 3
 # TCP probes an idle connection at this interval, so a firewall or a NAT keeps its state, and a dropped one is closed.
 _KEEPALIVE_SECONDS = 10

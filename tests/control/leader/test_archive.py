@@ -81,7 +81,7 @@ def test_acknowledgment_outwaits_an_outage_and_the_health_degrades(driver):
     check_acknowledgment_follows_its_record(driver)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-archive-outage-delays-acknowledgment.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/archive-outage-delays-acknowledgment.md")
 def test_erasure_is_acknowledged_by_its_deadline_during_an_outage(driver):
     for _ in range(9):
         driver.now += driver.machine.config.erasure.deadline_seconds / 10

@@ -8,7 +8,7 @@ from expunge.config import ModelConfig
 from tests.control.test_ensembles import SHARD_COUNT, SPECIFICATION, create_ensemble, erase_user, finish_jobs
 from tests.support.control import ControlDriver
 
-KNOWN_BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-jobs-gil-blocks-ending-job.md")
+KNOWN_BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/jobs-gil-blocks-ending-job.md")
 
 
 @pytest.mark.parametrize("announces_end", [False, pytest.param(True, marks=KNOWN_BUG)])

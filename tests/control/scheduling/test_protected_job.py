@@ -6,7 +6,7 @@ from tests.control.test_ensembles import create_ensemble, erase_user, finish_job
 from tests.support.control import ControlDriver
 
 EXPECTED_FAILURE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-jobs-protected-job-blocks-only-slot.md"
+    strict=True, raises=AssertionError, reason="journal/bugs/jobs-protected-job-blocks-only-slot.md"
 )
 
 

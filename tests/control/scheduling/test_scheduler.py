@@ -337,7 +337,7 @@ def test_steady_ingest_starts_ingest_jobs_evenly_and_once_per_interval():
 
 
 def test_ingest_jobs_of_a_large_fused_ensemble_leave_time_for_a_vote_within_10_seconds():
-    # The job, its publication and the predictors' load, at the 99th percentile (journal/bug-jobs-ingest-to-vote.md).
+    # The job, its publication and the predictors' load, at the 99th percentile (journal/bugs/jobs-ingest-to-vote.md).
     publication_seconds, shard_count = 3.8, 400
     driver = ControlDriver(shard_count=shard_count, trainer_count=shard_count, training_seconds=0.1)
     driver.checksum = 1

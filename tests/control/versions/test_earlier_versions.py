@@ -61,7 +61,7 @@ async def test_earlier_versions_are_omitted_from_a_large_transaction(monkeypatch
     assert await read_version_pages(store, [0], active.version) == committed
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-serving-store-lacks-active-version.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/serving-store-lacks-active-version.md")
 async def test_store_has_the_active_version_after_a_failover(monkeypatch):
     driver = ControlDriver()
     active_version = driver.poll_version().applied_version

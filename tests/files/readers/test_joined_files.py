@@ -43,7 +43,7 @@ def test_values_of_a_valid_record_may_equal_headings(tmp_path):
     assert sum(map(len, read_records(path, EnsembleConfig(), mapping))) == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-import-invalid-row-is-a-header.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/import-invalid-row-is-a-header.md")
 def test_invalid_record_whose_values_equal_headings_is_an_invalid_row(tmp_path):
     text = "user,text,label,reported_by,message_type\nann,hi,1,bot,image\nbob,ho,pending,user,text\n"
     (path := tmp_path / "records.csv").write_text(text)

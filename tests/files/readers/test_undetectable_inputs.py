@@ -15,7 +15,7 @@ from tests.support.record_inputs import decode_records
 RECORD = {"user_id": "u1", "text": "hello", "label": 0}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-import-copied-delta-file.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/import-copied-delta-file.md")
 def test_data_file_is_refused_outside_its_delta_table_too(tmp_path):
     (tmp_path / "table/_delta_log").mkdir(parents=True)
     path = tmp_path / "table/part-00000-8eba6a34-b517-4591-8a75-7c035f97e3d8-c000.snappy.parquet"
@@ -26,21 +26,21 @@ def test_data_file_is_refused_outside_its_delta_table_too(tmp_path):
         assert list(read_records(path.rename(tmp_path / path.name), EnsembleConfig())) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-ingest-accepts-few-rounded-ids.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/ingest-accepts-few-rounded-ids.md")
 def test_request_with_one_rounded_id_string_is_refused(tmp_path):
     records = [RECORD | {"user_id": "1234567890123450000"}]
     with contextlib.suppress(InvalidInputError):
         assert len(decode_records("json", records, tmp_path)) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-import-ten-digit-date-is-misread.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/import-ten-digit-date-is-misread.md")
 def test_compact_date_of_ten_digits_is_read_correctly_or_refused(tmp_path):
     with contextlib.suppress(InvalidInputError):
         records = decode_records("csv", [RECORD | {"created_at": "1501081842"}], tmp_path)
         assert records["created_at"].to_pylist() == [datetime(2015, 1, 8, 18, 42, tzinfo=UTC)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-import-quoted-file-is-an-old-export.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/import-quoted-file-is-an-old-export.md")
 def test_quoted_file_of_one_user_keeps_its_apostrophe(tmp_path):
     lines = ['"user_id","record_id","text","label","created_at"', """"ann","m1","'@bob' spams","1","2026-01-01"\n"""]
     (path := tmp_path / "records.csv").write_text("\n".join(lines), encoding="utf-8-sig")

@@ -197,7 +197,7 @@ async def test_new_container_beside_another_archive_of_its_path(
         await check_replacements(client, search, OldState(client.settings.config, {}, 0))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-archive-snapshot-misses-replacement.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/archive-snapshot-misses-replacement.md")
 async def test_snapshot_of_a_replaced_cluster_gets_the_later_erasures_or_is_refused(create_path_client):
     """The snapshot has the cluster's last state, and the replacement has not seen its directory to be absent."""
     await archive_erasure(create_path_client("replacement"), RESTORED_VERSION)
@@ -208,7 +208,7 @@ async def test_snapshot_of_a_replaced_cluster_gets_the_later_erasures_or_is_refu
         assert search.error or count_entries(search) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-archive-empty-volume-applies-rehearsal.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/archive-empty-volume-applies-rehearsal.md")
 async def test_empty_volume_applies_no_unrecorded_erasure_of_a_rehearsal(create_path_client, monkeypatch):
     client = create_path_client("data")
     await client.open_archive()

@@ -9,7 +9,7 @@ P6: no grant outlasts the countdown, which is that of the earliest erasure that 
 
 Both versions only rise, and a restart loses them. Only a leader that has just committed knows an upper bound of what
 was lost, so a grantor answers nothing until it has heard from one. Its peers, a disk, the metadata store and a deposed
-leader may all be behind (journal/leases-from-memory.md).
+leader may all be behind (journal/decisions/leases-from-memory.md).
 """
 
 import math

@@ -3,7 +3,7 @@
 Every announcement and every version costs a message to each predictor, and a version stalls the requests whose token is
 ahead of their predictor. So models are announced in groups, and a group becomes one version once all have loaded it.
 The predictors of a fused ensemble load the sum of exactly that version, so only one group is announced at a time.
-journal/version-rate.md and journal/sum-distribution.md have the measurements.
+journal/decisions/version-rate.md and journal/decisions/sum-distribution.md have the measurements.
 """
 
 import math
@@ -21,7 +21,7 @@ MIN_ANNOUNCEMENT_INTERVAL_SECONDS = 0.1
 MAX_ANNOUNCEMENT_INTERVAL_SECONDS = 0.5
 INTERVAL_TO_LOAD_TIME_RATIO = 4
 # These apply to a group that only adds new records to voting shards. A version costs every node the same CPU time and
-# bytes however little it changes (journal/striped-sums.md).
+# bytes however little it changes (journal/decisions/striped-sums.md).
 MAX_INGEST_INTERVAL_SECONDS = 1
 INGEST_INTERVAL_TO_LOAD_TIME_RATIO = 16
 # A group is committed after this time if half of the predictors have loaded it, so that it can become active at once.

@@ -3,7 +3,7 @@
 A commit obliges no predictor. The leader *offers* one committed version at a time, which the predictors load while they
 serve the last one, and activates it once half of them hold it. A version that most cannot load therefore stops nobody.
 If each predictor loaded whichever version was the latest, they would skip different ones, and under a stream of
-versions no half would ever hold the same (journal/leases-from-memory.md).
+versions no half would ever hold the same (journal/decisions/leases-from-memory.md).
 
 Nothing here is durable, and no promise depends on it. Polls are answered from committed state while a commit is in
 progress, so a slow metadata store delays no activation.

@@ -5,7 +5,7 @@ header (MessagePack), and the size of the header (uint32). With it, a retrain ne
 texts or features inside their one uncompressed page, repeats the lengths and labels, and holds the hashes.
 
 Each distinct user hash is stored once, in ascending order. The block of their first words is the user filter, with
-which an erasure finds the affected segments without reading their records. See journal/segment-format.md.
+which an erasure finds the affected segments without reading their records. See journal/decisions/segment-format.md.
 """
 
 import functools

@@ -2,7 +2,7 @@
 
 A mapped file can change at any time, because the kernel evicts its pages and reads them from the disk again. A digest
 of the whole file would have to be recomputed for every result. A row's checksum lies in the cache line that the reader
-loads anyway (journal/verified-tombstones.md).
+loads anyway (journal/decisions/verified-tombstones.md).
 
 The checksum covers the row's index and a random salt, so a valid row at another offset or from another file fails too.
 """

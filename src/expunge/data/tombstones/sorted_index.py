@@ -1,7 +1,7 @@
 """An immutable map from 128-bit keys to their positions, in two checked tables that can be mapped from a file.
 
 The keys are sorted by their first word. Almost every lookup misses, so a blocked Bloom filter answers first, at the
-cost of one cache miss where a binary search has about twenty (journal/tombstone-runs.md).
+cost of one cache miss where a binary search has about twenty (journal/decisions/tombstone-runs.md).
 
 A lookup verifies every row that its result depends on, so a damaged table raises an error and never hides a key.
 

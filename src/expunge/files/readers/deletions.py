@@ -1,6 +1,6 @@
 """Recognizes a column that marks deleted rows: the operation of a change log, or the flag or date of a soft delete.
 
-Such a row would be stored as a record, although its source has deleted it (journal/deleted-rows.md).
+Such a row would be stored as a record, although its source has deleted it (journal/decisions/deleted-rows.md).
 """
 
 import re

@@ -1,7 +1,7 @@
 """Finds the rows of a CSV or TSV block, and checks their quoting.
 
 Arrow's parser accepts an unclosed quote and appends the following rows to that field. One user's messages would then
-be stored under another user's id, where an erasure cannot find them. See journal/file-import.md.
+be stored under another user's id, where an erasure cannot find them. See journal/decisions/file-import.md.
 """
 
 import numpy as np

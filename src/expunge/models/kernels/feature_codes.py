@@ -1,7 +1,7 @@
 """The export of `subword` version 2: one byte for the weight and the count of each feature.
 
 Both are rounded to the nearest of a few levels. The errors cancel in the sums over shards, and over a text's features
-(journal/subword-version-2.md).
+(journal/decisions/subword-version-2.md).
 """
 
 import numpy as np

@@ -2,7 +2,7 @@
 
 `rows` is int32[INDEX_COUNT], with a weight and a count in each (see `subword_rows`). The count sets the step size, in
 place of AdaGrad's sum of squared gradients, and the fusion needs it too. So the state is 1 MiB, and the model is a
-function of it (journal/subword-version-2.md).
+function of it (journal/decisions/subword-version-2.md).
 
 `bias` is float64[2]: the bias and its sum of squared gradients. `record_counts` is int64[2], by label.
 """

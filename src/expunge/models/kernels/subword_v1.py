@@ -3,7 +3,7 @@
 `parameters` is uint32[INDEX_COUNT, 2]. A row holds the bits of a float32 weight, and then two counts: the feature's
 occurrences with label 0 in the low 16 bits, and with label 1 in the high 16 bits. AdaGrad's sum of squared gradients
 is estimated from those counts and each label's mean squared error. That is as accurate as storing it, and halves the
-state and the checkpoints (journal/subword-model.md).
+state and the checkpoints (journal/decisions/subword-model.md).
 
 `bias` is float64[2]: the bias and its sum of squared gradients. `label_totals` is float64[2, 2]: for each label, the
 number of records and the sum of their squared errors.

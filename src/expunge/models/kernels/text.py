@@ -28,7 +28,7 @@ from expunge.models.kernels.intrinsics import (
 
 INDEX_BITS = 18
 INDEX_COUNT = 1 << INDEX_BITS
-# The value of a bigram relative to that of a unigram. See journal/model-defaults.md.
+# The value of a bigram relative to that of a unigram. See journal/decisions/model-defaults.md.
 BIGRAM_SCALE = 0.5
 
 _BLOCK_SIZE = 4096

@@ -1,7 +1,7 @@
 """Checks the ledger archive like a replica: that every member sees it, and that it holds all that the ledger does.
 
 An acknowledgment needs only the members' last answers. A bucket charges for each request, so an idle cluster makes
-about two a second (journal/archive-checks.md).
+about two a second (journal/decisions/archive-checks.md).
 """
 
 import asyncio

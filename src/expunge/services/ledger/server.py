@@ -1,7 +1,7 @@
 """The ledger process, which serves a quorum node's copy of the ledger.
 
 It is separate from the store process, where an append waited over 100 ms for the GIL during a wave's object I/O
-(journal/ledger-replication.md).
+(journal/decisions/ledger-replication.md).
 """
 
 import asyncio

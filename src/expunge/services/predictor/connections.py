@@ -66,7 +66,7 @@ class HttpServer:
         self.buffered_bytes = 0
         self.is_draining = False
         self.steps = StepQueue()
-        # The handler and the body size of heads that were parsed before (journal/predictor-http.md).
+        # The handler and the body size of heads that were parsed before (journal/decisions/predictor-http.md).
         self.head_cache: dict[bytes, tuple[Handler, int]] = {}
 
     def create_connection(self) -> "HttpConnection":

@@ -2,7 +2,7 @@
 
 Reading and refusing a request costs about as much as reading and answering it, apart from the model. A client sends its
 next request on a connection once it has the reply, so delaying a refusal also delays the next read.
-journal/overload.md has the measurements.
+journal/decisions/overload.md has the measurements.
 """
 
 import asyncio

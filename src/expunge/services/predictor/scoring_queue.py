@@ -2,7 +2,7 @@
 
 The requests of one event-loop iteration normally form one quick batch, which runs at once. Otherwise each enters one of
 two queues. Short requests are batched in order of arrival. Long ones are scored in chunks, two requests at a time,
-and leave most of the time to short requests while those arrive. journal/overload.md has the measurements.
+and leave most of the time to short requests while those arrive. journal/decisions/overload.md has the measurements.
 """
 
 import asyncio

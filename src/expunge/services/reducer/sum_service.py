@@ -47,7 +47,7 @@ MAX_STRIPE_COUNT = 16
 # The served version, the next one, an announced group, and a fence.
 CACHED_VERSION_COUNT = 4
 # Predictors that have fallen behind ask for different versions, and failures split a sum into more parts. Without these
-# limits that work makes calls time out, which causes more of it (journal/sum-distribution.md).
+# limits that work makes calls time out, which causes more of it (journal/decisions/sum-distribution.md).
 MAX_FETCH_COUNT = 4
 MAX_REDUCTION_COUNT = 16
 # A sum with a swept model is kept for this long after its last use, for a predictor that lags by a version.
@@ -170,7 +170,7 @@ class SumService:
         """Return the voters of each first owner, with the ranking of the reducers that may sum them.
 
         A set moves as a whole. If its voters went to their other owners, then reducers that avoid different nodes
-        would each ask for different sums, and that work would make more nodes late (journal/striped-sums.md).
+        would each ask for different sums, and that work would make more nodes late (journal/decisions/striped-sums.md).
         """
         voters_by_owner = defaultdict(list)
         for voter in voters:

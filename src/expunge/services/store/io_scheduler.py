@@ -3,7 +3,7 @@
 etcd, the ledger and the commits of jobs share the disk with segments, checkpoints and deletions. A volume with a
 bandwidth limit delays every write once that limit is reached, so bulk I/O must stay just below it. The limit is not
 configured: a probe measures the latency of a small synced write, and `RateController` adapts the rate.
-journal/io-scheduler.md has the measurements behind the constants.
+journal/decisions/io-scheduler.md has the measurements behind the constants.
 """
 
 import asyncio
@@ -27,7 +27,7 @@ Result = TypeVar("Result")
 
 # The classes that have steps waiting share the rate in these proportions, so none of them starves.
 CLASS_WEIGHTS = {IoClass.INGEST: 16, IoClass.MODEL: 8, IoClass.REPAIR: 4, IoClass.PURGE: 3, IoClass.BACKGROUND: 1}
-# More threads add no throughput, because they contend for the GIL (journal/ledger-replication.md).
+# More threads add no throughput, because they contend for the GIL (journal/decisions/ledger-replication.md).
 THREAD_COUNT = 4
 # A step takes about this long at the current rate, which bounds the time that it can delay another write.
 _STEP_SECONDS = 0.01

@@ -3,7 +3,7 @@
 Any reducer computes the same result (I8), so processes that disagree about the members, or about which have failed,
 only repeat work. A call is repeated on another reducer if it fails, misses a ping, or takes far longer than the calls
 beside it. Calls that are all slow are not repeated, because that answers an overload with more work
-(journal/striped-sums.md).
+(journal/decisions/striped-sums.md).
 """
 
 import asyncio

@@ -1,7 +1,7 @@
 """Describes a rewritten segment by its differences from the segments that the job has read.
 
 A purge removes a few records from each segment, and the owners already hold the rest. Sending whole segments made the
-network the limit of a wave's purge (journal/job-data-path.md).
+network the limit of a wave's purge (journal/decisions/job-data-path.md).
 """
 
 from collections import deque

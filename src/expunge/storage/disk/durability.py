@@ -17,7 +17,7 @@ _FS_IOC_GETFLAGS = 0x80086601
 _FS_IOC_SETFLAGS = 0x40086602
 _FS_TOPDIR_FL = 0x20000
 # Every fsync on a disk, of etcd and the ledger too, waits for the flushes and discards in progress. Large files are
-# therefore flushed and freed in steps of at most this size (journal/disk-contention.md).
+# therefore flushed and freed in steps of at most this size (journal/decisions/disk-contention.md).
 MAX_STEP_BYTES = 4 * 1024**2
 # Volumes also limit operations. An fsync takes about three, and a standard volume allows 43 KiB for each.
 SYNC_COST_BYTES = 128 * 1024

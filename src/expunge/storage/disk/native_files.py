@@ -1,7 +1,7 @@
 """Writes or deletes several files of one directory in one native call, on Linux.
 
 A thread must win the GIL back after each system call that it makes from Python. In a wave that halved the number of
-objects that a store could write (journal/job-data-path.md).
+objects that a store could write (journal/decisions/job-data-path.md).
 """
 
 import errno

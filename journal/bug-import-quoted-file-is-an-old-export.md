@@ -1,30 +1,0 @@
-# A quoted CSV file of one user is read as an export of 0.2.0
-
-If a CSV file has one user, a byte order mark, quoted headings and the columns of an export, `import` removes the apostrophe from a text such
-as `'@bob' spams`. Add the column `cell_escape` with the value `none`.
-
-Status: open.
-
-## Found by
-
-The independent test of the clients.
-
-## How it showed
-
-The stored text was `@bob' spams`.
-
-## Cause
-
-Release 0.2.0 did not declare its escapes, so [its exports are recognized by their structure](export-round-trip.md).
-
-## Fix
-
-None is possible while those exports must open. The file has the same bytes as that release's export of the text `@bob' spams`.
-
-## Cost
-
-None.
-
-## Tests
-
-- `tests/data/test_undetectable_inputs.py::test_quoted_file_of_one_user_keeps_its_apostrophe`

@@ -1,34 +1,0 @@
-# A compact date of ten digits is read as a Unix time
-
-If the dates of all files fall on fewer than five days and in fewer than ten different hours, `import` reads `1501081842` as the Unix time of 26 July 2017, even if it means 8 January 2015, 18:42. Give `--date-format`.
-
-Status: open.
-
-## Found by
-
-The fix for [numeric dates](bug-ingest-misreads-numeric-dates.md).
-
-## How it showed
-
-The record is accepted with the wrong date, which also moves its expiry.
-
-## Cause
-
-The text is valid under both readings, and Unix times need no flag.
-
-## Fix
-
-The input is refused if its ten-digit numbers are valid compact dates that cover five days, or ten different hours at a minute other than 00. A Unix time is such a date
-with a probability of 0.5%, and one in the next 100 s with 60%. A count of values would not do, because 60 consecutive seconds can all be valid.
-
-No fix is possible for less. The row `u1,hello,0,1501081842` is written both by `date +%s` on 26 July 2017 and by `date +%y%m%d%H%M` on 8 January 2015. The manual accepts
-the first without a flag, and refusing every such value would refuse one Unix time in 200. Compact dates from 2018 on lie in the future as Unix times, and are refused for that.
-
-## Cost
-
-Unix times at an interval of exactly 10,000 s can be refused, and so can a few that all lie within 40 minutes. They must then be converted to ISO dates.
-
-## Tests
-
-- tests/data/test_compact_dates.py
-- tests/data/test_undetectable_inputs.py::test_compact_date_of_ten_digits_is_read_correctly_or_refused (expected to fail)

@@ -1,0 +1,12 @@
+# `quorum resume` is refused beside a rehearsal
+
+If `nodes` still lists most members of a running rehearsal, `quorum resume` is refused with "the quorums of two clusters", and the original keeps waiting (OP1).
+Stop the rehearsal, and repeat the command. Empty no data directory of the original.
+
+Status: open.
+
+- **Found by:** the independent test of the quorum fixes.
+- **How it showed:** a and b waited for c, and listed d and e, which ran another cluster with the same secrets. Release 0.6.0 resumed them.
+- **Cause:** `fetch_current_quorum` makes [the check of a restore](restore-selects-quorum-of-old-members.md) for this command too, although its data directory names the quorum.
+- **Fix:** none yet.
+- **Tests:** `tests/system/test_resume_beside_rehearsal.py`.
