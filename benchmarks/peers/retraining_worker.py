@@ -32,7 +32,8 @@ class VowpalWabbit:
         """Do the untimed work for `shard`."""
 
     def train_shard(self, shard: Path) -> None:
-        # Plain SGD is both faster and more accurate here than its adaptive rules. See journal/decisions/benchmark-harness.md.
+        # Plain SGD is both faster and more accurate here than its adaptive rules. See
+        # journal/decisions/benchmark-harness.md.
         options = "--loss_function logistic --bit_precision 18 --ngram w2 --sgd --power_t 0"
         options += f" --learning_rate {self._learning_rate}"
         self.run(*self.list_input_arguments(shard), *options.split(), "--final_regressor", f"{shard}.model")

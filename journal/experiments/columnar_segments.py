@@ -3,7 +3,8 @@
 Layout: the size of the header (uint32), the header (MessagePack), and the blocks that it lists. Texts, features and
 record hashes are stored as they lie in memory, so a retrain decodes them without a copy. Each distinct user hash is
 stored once, in ascending order. The block of their first words is the user filter, with which an erasure finds the
-affected slices without reading their records. The encodings were chosen by measurement: journal/decisions/segment-format.md.
+affected slices without reading their records. The encodings were chosen by measurement:
+journal/decisions/segment-format.md.
 """
 
 import functools

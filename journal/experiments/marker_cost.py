@@ -1,4 +1,7 @@
-"""Measures the CPU time of a train job for 10 new records, and for one correction. See journal/decisions/revisions.md."""
+"""Measures the CPU time of a train job for 10 new records, and for one correction.
+
+See journal/decisions/revisions.md.
+"""
 
 import statistics
 import time

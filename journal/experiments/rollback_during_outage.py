@@ -1,4 +1,6 @@
-"""A disk is rolled back while the only other node with its newest writes is down: journal/decisions/fault-harness-findings.md.
+"""A disk is rolled back while the only other node with its newest writes is down.
+
+See journal/decisions/fault-harness-findings.md.
 
 Run from the repository's root: `python -m journal.experiments.rollback_during_outage`.
 """

@@ -1,7 +1,8 @@
 """Ask every predictor for scores at the moment when an import settles, with each kind of version token.
 
 A reply at the settled version must equal independent training. With --slow-store, the stores of node-0 run for a tenth
-of each 1.5 s near the end of the import, so that its predictor loads models late. See journal/decisions/final-measurements.md.
+of each 1.5 s near the end of the import, so that its predictor loads models late. See
+journal/decisions/final-measurements.md.
 """
 
 import json

@@ -121,8 +121,9 @@ class TrainingConfig(Section, frozen=True):
     # Each shard is audited in the background at this interval. 0 disables background audits.
     audit_interval_seconds: NonNegativeSeconds = 86400
     # Linux only: trainers run under SCHED_IDLE. On saturated CPUs that cuts the prediction p99 during a wave to a
-    # quarter. It is off because the wave then takes about 1.7 times as long (journal/decisions/predictor-tail-latency.md). Turn
-    # it on where predictors share busy CPUs with trainers, and latency matters more than recovery time.
+    # quarter. It is off because the wave then takes about 1.7 times as long
+    # (journal/decisions/predictor-tail-latency.md). Turn it on where predictors share busy CPUs with trainers, and
+    # latency matters more than recovery time.
     idle_priority: bool = False
 
 

@@ -81,7 +81,8 @@ class FaultInjector:
     def roll_back_metadata(self):
         """Restore an earlier copy of the metadata store that the ledger's watermark is ahead of, if there is one.
 
-        A controller that has been frozen since the copy was made cannot detect the rollback (journal/decisions/simulation.md).
+        A controller that has been frozen since the copy was made cannot detect the rollback
+        (journal/decisions/simulation.md).
         """
         cluster = self._cluster
         numbers = set(range(1, cluster.ledger.commit_watermark))

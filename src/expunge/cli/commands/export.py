@@ -78,7 +78,8 @@ def export_shards(client: Client, path: Path, temporary_directory: Path) -> int:
     download = functools.partial(download_shard, client, temporary_directory)
     shard_files = map_in_threads(download, range(ensemble.shard_count), DOWNLOAD_THREAD_COUNT)
     schema = get_record_schema(ensemble).append(REVISION_FIELD).with_metadata(KEEP_UNDATED_METADATA)
-    # One thread encodes the file, so compression nearly doubles the export time (journal/decisions/backup-and-restore.md).
+    # One thread encodes the file, so compression nearly doubles the export time
+    # (journal/decisions/backup-and-restore.md).
     writer = pq.ParquetWriter(path, schema, use_dictionary=["label"], compression="none", write_statistics=False)
     with writer, create_progress() as progress:
         for shard_file in progress.track(shard_files, ensemble.shard_count, description="Exporting"):

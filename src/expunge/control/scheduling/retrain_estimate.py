@@ -56,8 +56,9 @@ def estimate_recovery_seconds(work: RecoveryWork, slot_count: int) -> float | No
 def compute_desired_slot_count(work: RecoveryWork, deadline_seconds: float) -> int:
     """Return the fewest slots that finish `work` in half of the time after which the deadline forces fences.
 
-    The other half is the margin in which workers start, and lost or superseded jobs run again (journal/decisions/workers.md).
-    The result includes every running job, so that an autoscaler does not remove a slot that is in use.
+    The other half is the margin in which workers start, and lost or superseded jobs run again
+    (journal/decisions/workers.md). The result includes every running job, so that an autoscaler does not remove a slot
+    that is in use.
     """
     job_seconds = work.running_seconds + work.queued_seconds
     if not job_seconds:

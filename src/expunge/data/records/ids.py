@@ -1,8 +1,8 @@
 """The one check and normalization of user ids and record ids. Every entry point applies it to every id.
 
 An erasure is only as exact as its id: `2201` does not erase the records of `2201.0`. So a spelling that a tool has
-damaged is refused. It is not repaired, because the repaired id may be another user's (journal/decisions/id-spellings.md).
-This module imports no Arrow; `id_columns.py` applies it to a column.
+damaged is refused. It is not repaired, because the repaired id may be another user's
+(journal/decisions/id-spellings.md). This module imports no Arrow; `id_columns.py` applies it to a column.
 """
 
 import re

@@ -1,6 +1,7 @@
 """Recognizes the tables and rows that have a user id column but request no erasure: records, and totals.
 
-A total's label can be in any language, so a row is recognized by its structure too (journal/decisions/erasure-list-checks.md).
+A total's label can be in any language, so a row is recognized by its structure too
+(journal/decisions/erasure-list-checks.md).
 """
 
 import math

@@ -1,4 +1,6 @@
-"""Removes the apostrophes that `expunge export` adds to the cells of a CSV file (journal/decisions/export-round-trip.md).
+"""Removes the apostrophes that `expunge export` adds to the cells of a CSV file.
+
+See journal/decisions/export-round-trip.md.
 
 An export declares them in ESCAPE_COLUMN. One of release 0.2.0 does not, and is recognized by its structure.
 """

@@ -1,7 +1,8 @@
 """Sends each node the new records of the shards that it owns, so that its jobs read only local files.
 
 A live batch has a few records of each of hundreds of shards. Writing one file to each node costs far less than the
-remote reads of those ranges, or than a durable object for each shard. journal/decisions/ingest-placement.md has the figures.
+remote reads of those ranges, or than a durable object for each shard. journal/decisions/ingest-placement.md has the
+figures.
 """
 
 import asyncio

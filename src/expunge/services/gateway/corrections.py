@@ -1,4 +1,6 @@
-"""Under retention, gives a correction without a date the date of the record that it corrects (journal/decisions/retention.md).
+"""Under retention, gives a correction without a date the date of the record that it corrects.
+
+See journal/decisions/retention.md.
 
 Stored without one, it would never expire, and it would bring an expired record back.
 """

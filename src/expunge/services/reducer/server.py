@@ -1,6 +1,7 @@
 """Assembles and runs a node's reducer. It has no state that outlasts it.
 
-It is separate from the store process, whose event loop a wave or an import saturates (journal/decisions/sum-distribution.md).
+It is separate from the store process, whose event loop a wave or an import saturates
+(journal/decisions/sum-distribution.md).
 """
 
 import asyncio
