@@ -136,6 +136,7 @@ iteration, individual erasure and ingest job.
 - [Stricter checks, recoveries and the shipped defaults in the harness](decisions/stricter-checks.md)
 - [Review of the changes to fault tests](decisions/fault-test-review.md)
 - [Operator faults in the fault harness](decisions/operator-faults.md)
+- [What the brief and the manual promise](decisions/promise-list.md)
 - [The independent check of the promises](decisions/promise-check.md)
 - [Verdicts on suspected bugs](decisions/suspected-bugs.md)
 - [Contradictions in the manual of 0.3.0](decisions/manual-contradictions.md)
