@@ -1,6 +1,7 @@
 """The TOML configuration, and the settings that the supervisor passes to each process."""
 
 import math
+import re
 from collections import Counter
 from collections.abc import Mapping
 from copy import copy
@@ -20,7 +21,7 @@ MAX_QUORUM_SIZE = 5
 FIRST_QUORUM_GENERATION = 1
 
 Aggregation = Literal["mean_logit", "mean_probability", "majority_vote", "confidence_weighted", "count_weighted"]
-IdType = Literal["auto", "string", "integer", "uuid"]
+IdType = Literal["auto", "string", "integer", "uuid", "phone", "email"]
 Role = Literal["gateway", "controller", "trainer", "predictor", "store", "etcd"]
 # In `--roles` and `cluster.json`, the role "store" covers the store, ledger, reducer and grantor processes.
 ProcessRole = Literal[Role, "ledger", "reducer", "grantor"]
@@ -74,6 +75,21 @@ class EnsembleConfig(SpecificationSection, frozen=True):
     feature_count: Annotated[int, Meta(ge=0, le=16384)] = _define_encoded_default(0)
     # Above 0, a hash of each input selects this many of the voters, unless they are fused.
     voters_per_prediction: Annotated[int, Meta(ge=0, le=4096)] = 0
+    # A regular expression that each canonical user id must match. It decides no hash, so it is the one key of this
+    # table that may change, and `get_specification` leaves it out.
+    user_id_pattern: str | None = None
+    # The `user_id_pattern` with which the cluster was created, or "". None if the cluster is older than today's id
+    # checks. While the two differ, the stored ids are scanned once (`services/gateway/damaged_ids.py`).
+    initial_id_pattern: str | None = None
+
+    def __post_init__(self) -> None:
+        super().__post_init__()
+        if self.user_id_pattern == "":
+            raise ValueError("user_id_pattern must not be empty")
+        try:
+            re.compile(self.user_id_pattern or "", re.ASCII)
+        except re.error as error:
+            raise ValueError(f"user_id_pattern is no regular expression: {error}") from None
 
     def get_aggregation(self) -> Aggregation:
         return self.aggregation or ("confidence_weighted" if self.placement == "id_block" else "mean_logit")
@@ -294,7 +310,9 @@ class Config(Section, frozen=True):
 
     def get_specification(self) -> TrainingSpecification:
         """Return the training specification with its defaults resolved."""
-        ensemble = msgspec.structs.replace(self.ensemble, aggregation=self.ensemble.get_aggregation())
+        ensemble = msgspec.structs.replace(
+            self.ensemble, aggregation=self.ensemble.get_aggregation(), user_id_pattern=None
+        )
         return TrainingSpecification(ensemble, self.model)
 
 
