@@ -66,6 +66,9 @@ def read_error(path: Path, ensemble: EnsembleConfig = TEXT_ENSEMBLE, **options: 
         ("compressed.csv.gz", gzip.compress(PLAIN_CSV.encode(), mtime=0), {}),
         ("windows.csv", PLAIN_CSV.encode("cp1252"), {"encoding": "cp1252"}),
         ("unicode.txt", PLAIN_CSV.replace(",", "\t").encode("utf-16"), {"encoding": "utf-16"}),
+        ("marked.txt", PLAIN_CSV.replace(",", "\t").encode("utf-16"), {}),
+        ("big_endian.csv.gz", gzip.compress(("\ufeff" + PLAIN_CSV).encode("utf-16-be"), mtime=0), {}),
+        ("utf32.csv", PLAIN_CSV.encode("utf-32"), {"encoding": "utf-32"}),
         ("export.dat", PLAIN_CSV, {"format": "csv"}),
         ("labels.csv", HEADER + "007,café, TRUE\nNA,bye,0.0e+00\n", {}),
         (
@@ -119,7 +122,7 @@ def test_float_ids_are_refused_in_every_format(tmp_path: Path) -> None:
         ('user_id,label,text\na,1,"secret\nb,0,secret\n', "line 2: a quoted field is not closed"),
         ('user_id,label,text\na,1,"secret\nb,0,"secret"\n', "line 2: a quoted field is not closed"),
         (HEADER.encode() + b"a,b,1\nsecret,caf\xe9,1\n", "line 3: the text is not UTF-8"),
-        (PLAIN_CSV.encode("utf-16"), "--encoding utf-16"),
+        (PLAIN_CSV.encode("utf-16-le"), "--encoding utf-16"),
         ("secret,secret,spam\n", "--no-header"),
         ("secret,message,1\n", "--no-header"),
         ("secret,secret,0\nsecret,text,1\n", "--no-header"),
@@ -310,6 +313,11 @@ def test_ambiguous_and_invalid_dates_are_refused_with_the_flag(tmp_path: Path, s
     message = read_error(write_dates(tmp_path, "2024-01-01", spelling))
     assert "line 3, field created_at" in message
     assert expected in message
+
+
+def test_parquet_file_needs_no_extension(tmp_path: Path) -> None:
+    path = write_parquet(tmp_path / "000000_0", user_id=["007", "NA"], text=["café", "bye"], label=[1, 0])
+    assert read_rows(path) == read_rows(tmp_path) == PLAIN_ROWS
 
 
 def test_parquet_types_are_converted(tmp_path: Path) -> None:

@@ -7,8 +7,8 @@ import pyarrow.compute as pc
 from expunge.api import MAX_ID_BYTES
 from expunge.config import IdType
 from expunge.data.kernels.columns import get_packed_values
-from expunge.data.records.id_lists import SPREADSHEET_DIGIT_COUNT
 from expunge.data.records.ids import DAMAGE_PATTERNS, NULL_MARKERS, VERBATIM_ADVICE, normalize_id
+from expunge.data.records.rounded_ids import SPREADSHEET_DIGIT_COUNT
 from expunge.errors import InvalidInputError
 
 _UUID_PATTERN = "[0-9a-f]{8}-[0-9a-f]{4}-[0-9a-f]{4}-[0-9a-f]{4}-[0-9a-f]{12}"

@@ -4,40 +4,22 @@ They add to `normalize_id` what can go wrong in a list: several ids in one item,
 """
 
 import re
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from typing import NamedTuple
 
 from expunge.data.records.ids import VERBATIM_ADVICE, find_id_error, normalize_id, trim_id
+from expunge.data.records.rounded_ids import ROUNDED_COLUMN_REASON, is_rounded_column
 from expunge.errors import InvalidInputError
 
 SUBJECT_PATTERN = "user|account|author|customer|member|sender|subject|person|client"
 HEADING = re.compile(rf"\W*(?:(?:(?:{SUBJECT_PATTERN})[ _-]?)?ids?|(?:grand |sub)?total(?:[ :].*)?)\W*", re.IGNORECASE)
 _SEVERAL_IDS = re.compile(r"[,;\t]|\A\d+(?:(?: +|\|)\d+)+\Z")
-# Spreadsheets keep 15 digits of a number, and write zeros for the rest.
-SPREADSHEET_DIGIT_COUNT = 15
-# So many zeros occur by chance in one of 1,000 columns.
-_MIN_SUSPECT_ZERO_COUNT = 3
-ROUNDED_COLUMN_REASON = (
-    f"every long id has only zeros after digit {SPREADSHEET_DIGIT_COUNT}, as a spreadsheet rounds it;"
-    f" export the ids again as text, or {VERBATIM_ADVICE}"
-)
 
 
 class UserIdEntry(NamedTuple):
     user_id: str
     # For an argument of the command, its position from 1.
     line_number: int
-
-
-def is_rounded_column(ids: Iterable[str]) -> bool:
-    """Return whether a spreadsheet has replaced the last digits of the long numbers among `ids` with zeros."""
-    zero_count = 0
-    for text in filter(str.isdecimal, ids):
-        last_digits = text[SPREADSHEET_DIGIT_COUNT:]
-        if last_digits.strip("0"):
-            return False
-        zero_count += len(last_digits)
-    return zero_count >= _MIN_SUSPECT_ZERO_COUNT
 
 
 def check_listed_ids(

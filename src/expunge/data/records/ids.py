@@ -7,8 +7,6 @@ damaged is refused. It is not repaired, because the repaired id may be another u
 
 import re
 import unicodedata
-from collections.abc import Iterable
-from decimal import Decimal
 
 from expunge.api import MAX_ID_BYTES
 from expunge.config import IdType
@@ -16,12 +14,6 @@ from expunge.data.records.spreadsheet_cells import UNSAFE_CELL_PATTERN
 from expunge.errors import InvalidInputError
 
 VERBATIM_ADVICE = "give --verbatim-ids (verbatim_ids in a request) if that is its real spelling"
-ROUNDED_INTEGER_REASON = (
-    "the id is a JSON number of at least 2^53 that is spelled like a double, so its last digits may be rounded;"
-    f" send it as a string, or {VERBATIM_ADVICE}"
-)
-# From this magnitude on, several integers round to one double.
-MIN_UNSAFE_INTEGER = 2**53
 
 # Controls, and the code points that Unicode renders as nothing (Default_Ignorable_Code_Point).
 _INVISIBLE = (
@@ -145,19 +137,3 @@ def list_converted_spellings(text: str) -> set[str]:
             grouped, dotted = f"{int(text):,}", f"{int(text):,}".replace(",", ".")
             spellings.update((grouped, f"{grouped}.00", dotted, f"{dotted},00"))
     return (spellings | {text.replace("\\", "\\\\")}) - {text}
-
-
-def find_rounded_integers(values: Iterable[object]) -> list[int]:
-    """Return the indexes of the JSON integers among `values` that their writer may have rounded to a double.
-
-    One large integer that no double prints as proves that the writer keeps all digits. The result is then empty.
-    """
-    indexes = []
-    for index, value in enumerate(values):
-        if type(value) is int and abs(value) >= MIN_UNSAFE_INTEGER:
-            double = float(Decimal(value))
-            # C and Python print a double's exact value. JavaScript prints its shortest digits, and pads with zeros.
-            if value not in (double, Decimal(repr(double))):
-                return []
-            indexes.append(index)
-    return indexes

@@ -12,10 +12,9 @@ from expunge.api import MAX_INGEST_RECORDS, MAX_REVISION
 from expunge.config import EnsembleConfig
 from expunge.data.kernels.columns import get_contiguous_array
 from expunge.data.records.id_columns import find_rounded_ids
-from expunge.data.records.id_lists import ROUNDED_COLUMN_REASON
-from expunge.data.records.ids import ROUNDED_INTEGER_REASON, find_rounded_integers
 from expunge.data.records.json_limits import check_value_count
 from expunge.data.records.json_strings import decode_replacing_surrogates
+from expunge.data.records.rounded_ids import ROUNDED_COLUMN_REASON, ROUNDED_INTEGER_REASON, find_rounded_integers
 from expunge.data.records.schema import (
     ID_FIELDS,
     InvalidRecordError,

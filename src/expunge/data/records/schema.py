@@ -22,7 +22,7 @@ from expunge.data.records.id_columns import (
     match_null_words,
     normalize_id_column,
 )
-from expunge.data.records.id_lists import ROUNDED_COLUMN_REASON
+from expunge.data.records.rounded_ids import ROUNDED_COLUMN_REASON
 from expunge.errors import InvalidInputError
 
 TIMESTAMP_TYPE = pa.timestamp("us", "UTC")

@@ -26,7 +26,6 @@ from expunge.data.records.schema import (
     validate_records,
 )
 from expunge.errors import InvalidInputError
-from expunge.files.lists.request_tables import TOTAL_LABEL
 from expunge.files.readers.blocks import (
     MARKER_PREFIX,
     BlockParser,
@@ -42,16 +41,15 @@ from expunge.files.readers.dates import convert_dates
 from expunge.files.readers.deletions import find_deleted_row
 from expunge.files.readers.escapes import remove_escapes
 from expunge.files.readers.exports import is_parquet_export, is_user_export
-from expunge.files.readers.formats import get_file_format
+from expunge.files.readers.formats import detect_file_format
 from expunge.files.readers.input_checks import FileChecks, InputChecks
 from expunge.files.readers.json_lines import split_json_lines_file
 from expunge.files.readers.null_words import IdScan, NullWordFinder
 from expunge.files.readers.parquet import split_parquet_file
 from expunge.files.readers.rounded_columns import RoundedColumnCheck
+from expunge.files.readers.totals import TOTAL_LABEL, TOTAL_REASON, ends_with_total
 from expunge.files.readers.values import NULL_SPELLINGS, LabelConverter, convert_features
 from expunge.files.record_mapping import RecordMapping
-
-_TOTAL_REASON = "the row looks like a spreadsheet's total; delete it"
 
 
 def read_records(path: Path, ensemble: EnsembleConfig, mapping: RecordMapping | None = None) -> Iterator[pa.Table]:
@@ -89,7 +87,7 @@ def read_blocks(
     labels, own_checks = LabelConverter(mapping), InputChecks()
     file_checks = (input_checks or own_checks).add_file(path, root or path)
     try:
-        file_format = mapping.format or get_file_format(path)
+        file_format = mapping.format or detect_file_format(path)
         is_export = file_format == "parquet" and is_parquet_export(path)
         checks = RecordChecks(mapping.verbatim_ids, refuses_future_dates, is_export)
         finder, partition_values = _create_finder(path, root or path, file_format, ensemble, mapping)
@@ -137,7 +135,7 @@ def _parse_files(paths: dict[Path, Path], ensemble: EnsembleConfig, mapping: Rec
     for path in filter(Path.is_file, paths):
         # `read_blocks` reports the fault, with the name of its file.
         with suppress(UnicodeError, InvalidInputError, OSError, pa.ArrowException):
-            file_format = mapping.format or get_file_format(path)
+            file_format = mapping.format or detect_file_format(path)
             finder, partition_values = _create_finder(path, paths[path], file_format, ensemble, mapping)
             for parse in _split_file(path, file_format, finder, mapping):
                 yield _add_partitions(parse(), finder, partition_values)
@@ -209,8 +207,8 @@ def _validate_block(
     if checked_fields and is_user_export(block, table):
         # Any input can have a file or block of one user, so its user id is still compared with the others.
         checks, checked_fields = checks._replace(is_export=True), ["user_id"]
-    if not (mapping.verbatim_ids or checks.is_export or ensemble.feature_count) and _ends_with_total(table):
-        errors[len(table) - 1] = ("user_id", _TOTAL_REASON)
+    if not (mapping.verbatim_ids or checks.is_export or ensemble.feature_count) and ends_with_total(table):
+        errors[len(table) - 1] = ("user_id", TOTAL_REASON)
     for field in checked_fields:
         errors |= dict.fromkeys(null_words.find_rows(table[field], field), (field, NULL_WORD_REASON))
     records, valid_indexes = None, np.arange(len(table))
@@ -241,22 +239,9 @@ def _validate_block(
     return RecordBlock(records, rejected_rows, position_unit, block.ignored_columns, undated_records)
 
 
-def _ends_with_total(table: pa.Table) -> bool:
-    """Recognize "Total,,1", which is otherwise valid if the labels sum to 0 or 1. A real user has other rows."""
-    if not (len(table) and is_string_column(table["text"]) and is_string_column(table["user_id"])):
-        return False
-    # The columns are not validated yet, so they may hold invalid UTF-8.
-    user_ids, last_row = table["user_id"].cast(pa.large_binary()), table[-1:]
-    return (
-        last_row["text"].cast(pa.large_binary())[0].as_py() == b""
-        and TOTAL_LABEL.fullmatch((user_ids[-1].as_py() or b"").decode(errors="replace")) is not None
-        and pc.index(user_ids, user_ids[-1]).as_py() == len(table) - 1
-    )
-
-
 def _create_rejected_row(position: int, field: str, reason: str, cells: dict[str, Any]) -> RejectedRow:
     if TOTAL_LABEL.fullmatch("".join(str(cells.get(name) or "") for name in ("user_id", "record_id", "text"))):
-        reason = _TOTAL_REASON
+        reason = TOTAL_REASON
     return RejectedRow(position, field, reason, json.dumps(cells, ensure_ascii=False, default=str))
 
 

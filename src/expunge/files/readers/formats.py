@@ -1,10 +1,11 @@
-"""What a file's extension says about its content."""
+"""The format and the compression of a file, from its extension."""
 
 from pathlib import Path
 
 from expunge.errors import InvalidInputError
 from expunge.files.record_mapping import FileFormat
 
+_PARQUET_MAGIC = b"PAR1"
 _COMPRESSIONS = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd", ".lz4": "lz4"}
 _FORMATS: dict[str, FileFormat] = {
     ".parquet": "parquet",
@@ -39,3 +40,12 @@ def get_file_format(path: Path) -> FileFormat:
             "the extension is not .parquet, .csv, .tsv or .jsonl; rename the file, or give --format"
         )
     return _FORMATS[suffix]
+
+
+def detect_file_format(path: Path) -> FileFormat:
+    """Like `get_file_format`, and also recognize an existing Parquet file by its magic bytes. Hive writes no suffix."""
+    if not has_known_format(path) and path.is_file():
+        with path.open("rb") as file:
+            if file.read(len(_PARQUET_MAGIC)) == _PARQUET_MAGIC:
+                return "parquet"
+    return get_file_format(path)

@@ -10,7 +10,7 @@ import pyarrow as pa
 
 from expunge.data.records.column_types import UuidLayoutError, UuidOrderCheck
 from expunge.data.records.id_columns import find_rounded_ids
-from expunge.data.records.id_lists import ROUNDED_COLUMN_REASON
+from expunge.data.records.rounded_ids import ROUNDED_COLUMN_REASON
 from expunge.data.records.schema import ID_FIELDS
 from expunge.errors import InvalidInputError
 from expunge.files.readers.compact_dates import COMPACT_DATE_REASON, CompactDates

@@ -21,8 +21,8 @@ import pyarrow.compute as pc
 import pyarrow.json
 
 from expunge.data.kernels.columns import get_contiguous_array
-from expunge.data.records.ids import MIN_UNSAFE_INTEGER, ROUNDED_INTEGER_REASON, find_rounded_integers
 from expunge.data.records.json_strings import decode_replacing_surrogates
+from expunge.data.records.rounded_ids import MIN_UNSAFE_INTEGER, ROUNDED_INTEGER_REASON, find_rounded_integers
 from expunge.data.records.schema import ID_FIELDS
 from expunge.errors import InvalidInputError
 from expunge.files.readers.blocks import BLOCK_BYTES, BlockParser, ParsedBlock, RejectedRow, RowErrors
@@ -160,7 +160,7 @@ def _parse_rows(finder: ColumnFinder, data: bytes, first_line_number: int, verba
     column_indexes = finder.find_columns(names, is_partial=first_line_number > 1 or not rows)
     for field, indexes in column_indexes.items():
         if field in ID_FIELDS and not verbatim_ids:
-            for row_index in find_rounded_integers([row.get(names[indexes[0]]) for row in rows]):
+            for row_index in find_rounded_integers([row.get(names[indexes[0]]) for row in rows]) or ():
                 errors.setdefault(row_index, (field, ROUNDED_INTEGER_REASON))
         columns[field] = [_create_column(field, [row.get(names[index]) for row in rows], errors) for index in indexes]
     positions = np.array(line_numbers, np.int64)

@@ -11,7 +11,7 @@ from typing import Self
 import pyarrow as pa
 
 from expunge.data.records.id_columns import find_zero_padded_ids
-from expunge.data.records.id_lists import ROUNDED_COLUMN_REASON, is_rounded_column
+from expunge.data.records.rounded_ids import ROUNDED_COLUMN_REASON, is_rounded_column
 from expunge.errors import InvalidInputError
 from expunge.files.readers.blocks import ParsedBlock
 

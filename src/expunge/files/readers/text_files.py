@@ -3,6 +3,7 @@
 import bz2
 import codecs
 import io
+import re
 from pathlib import Path
 from typing import Any
 
@@ -12,7 +13,9 @@ from expunge.errors import InvalidInputError
 from expunge.files.readers.formats import get_compression
 
 MAX_ROW_BYTES = 16 * 1024**2
-ENCODING_ADVICE = "the text is not UTF-8; name its encoding, as in --encoding cp1252 or --encoding utf-16"
+ENCODING_ADVICE = "the text is not UTF-8; name its encoding, as in --encoding cp1252 or --encoding utf-16-le"
+# The little-endian mark of UTF-32 starts like that of UTF-16.
+_UTF16_MARK = re.compile(rb"\xfe\xff|\xff\xfe(?!\0\0)")
 
 
 class _Bzip2Reader(io.RawIOBase):
@@ -45,13 +48,19 @@ class _Bzip2Reader(io.RawIOBase):
 
 
 def open_text_file(path: Path, encoding: str) -> pa.NativeFile:
-    """Return the decompressed content of `path` in UTF-8. A byte order mark stays."""
+    """Return the decompressed content of `path` in UTF-8. The byte order mark of UTF-16 overrides `encoding`.
+
+    That of UTF-8 stays.
+    """
     try:
         codecs.lookup(encoding)
     except LookupError:
         raise InvalidInputError(f"unknown --encoding: {encoding}") from None
+    file = path.open("rb")
     if (compression := get_compression(path)) == "bz2":
-        stream = pa.PythonFile(io.BufferedReader(_Bzip2Reader(path.open("rb"))), "r")
-    else:
-        stream = pa.input_stream(path, compression=compression)
-    return pa.transcoding_input_stream(stream, encoding, "utf-8")
+        file = io.BufferedReader(_Bzip2Reader(file))
+    elif compression:
+        file = io.BufferedReader(pa.CompressedInputStream(file, compression))
+    if _UTF16_MARK.match(file.peek()):
+        encoding = "utf-16"
+    return pa.transcoding_input_stream(pa.PythonFile(file, "r"), encoding, "utf-8")

@@ -12,9 +12,9 @@ from expunge.api import MAX_ERASURE_IDS, ErasureBody
 from expunge.catalog import DEFAULT_ENSEMBLE_ID, EnsembleDefinition
 from expunge.config import EnsembleConfig, IdType
 from expunge.data.records.id_columns import find_rounded_ids
-from expunge.data.records.id_lists import ROUNDED_COLUMN_REASON
-from expunge.data.records.ids import ROUNDED_INTEGER_REASON, find_rounded_integers, normalize_id
+from expunge.data.records.ids import normalize_id
 from expunge.data.records.placement import compute_shard_indexes
+from expunge.data.records.rounded_ids import ROUNDED_COLUMN_REASON, ROUNDED_INTEGER_REASON, find_rounded_integers
 from expunge.data.tombstones.index import compute_tombstones
 from expunge.data.tombstones.keys import derive_key
 from expunge.errors import InvalidInputError
