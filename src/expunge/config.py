@@ -15,6 +15,7 @@ from msgspec import Meta, Struct, field
 from expunge.errors import InvalidInputError
 
 DEFAULT_BASE_PORT = 8700
+DEFAULT_CLUSTER_ID = "primary"
 PORTS_PER_NODE = 50
 MIN_QUORUM_SIZE = 3
 MAX_QUORUM_SIZE = 5
@@ -271,6 +272,10 @@ class ClusterConfig(Section, frozen=True):
     ledger_archive: Annotated[str, Meta(min_length=1)] | S3Config | None = None
     # Applies only when the cluster is founded. By default it is 5, if five nodes can have no majority in one zone.
     quorum_size: Literal[3, 5] | None = None
+    # Distinguishes the clusters that share a `tombstone_key`, such as an original and its copy.
+    id: Name | None = None
+    # Which of several ledger archives of a release before 0.8.0 this cluster continues, or "none".
+    migrated_archive_id: str | None = None
 
     def list_initial_members(self) -> tuple[NodeConfig, ...]:
         """Return the members with which a new cluster is founded. `QuorumView` has those of a running one."""
@@ -389,6 +394,8 @@ class ProcessSettings(Struct, frozen=True, kw_only=True):
     memory_bytes: int = 0
     # The record when the supervisor created this process. `open_quorum_view` follows later changes.
     quorum: Quorum | None = None
+    # `[cluster] id`, or else the id in the data directory.
+    cluster_id: str = DEFAULT_CLUSTER_ID
 
     def get_initial_quorum(self) -> Quorum:
         return self.quorum or Quorum(FIRST_QUORUM_GENERATION, self.config.cluster.list_initial_members())
