@@ -99,15 +99,14 @@ class Node:
         return self._supervisor is None or self._supervisor.poll() is not None
 
     def list_processes(self, role: str | None = None) -> list[psutil.Process]:
-        """Without `role`, include the supervisor. Its guard is left out, so that it can always end the others."""
+        """Without `role`, include the supervisor. Its guards are left out, so that they can always end the others."""
         if self.has_exited():
             return []
         supervisor = psutil.Process(self._supervisor.pid)
         processes = [] if role else [supervisor]
-        for process in supervisor.children():
+        for process in supervisor.children(recursive=True):
             with contextlib.suppress(psutil.NoSuchProcess, IndexError):
-                command = process.cmdline()
-                label = "etcd" if command[0] == "etcd" else command[-1].removeprefix(f"{self.name}/")
+                label = get_process_label(process).removeprefix(f"{self.name}/")
                 if label.startswith(role or "") and label != "expunge-guard":
                     processes.append(process)
         return processes
@@ -178,6 +177,12 @@ class Worker(Node):
         self._environment = environment | dict.fromkeys(("HOME", "TMPDIR"), str(self.disk_directory))
         self._command = [*prefix, sys.executable, "-m", "expunge", "worker", "--slots=2", "--predictors=1"]
         self._command += ["--host", config.host, "--port", str(config.get_port("predictor"))]
+
+
+def get_process_label(process: psutil.Process) -> str:
+    """Return "etcd", or the last word of the command line, which is "node/role" for a role."""
+    words = " ".join(process.cmdline()).split()
+    return "etcd" if words[0] == "etcd" else words[-1]
 
 
 def _has_live_threads(process: psutil.Process) -> bool:

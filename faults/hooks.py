@@ -13,6 +13,8 @@ from collections.abc import Callable
 from types import ModuleType
 from typing import Any, NamedTuple
 
+from setproctitle import getproctitle
+
 from faults.planted_bugs import PLANTED_BUGS
 
 CRASH_DIRECTORY_VARIABLE = "FAULTS_CRASH_DIRECTORY"
@@ -28,27 +30,29 @@ class CrashPoint(NamedTuple):
 
 
 CRASH_POINTS = {
-    "object_write": CrashPoint("storage.durability:replace_files"),
-    "object_fsync": CrashPoint("storage.durability:sync_descriptor"),
+    "object_write": CrashPoint("storage.disk.durability:replace_files"),
+    "object_fsync": CrashPoint("storage.disk.durability:sync_descriptor"),
     "object_deletion": CrashPoint("services.store.directory:ObjectDirectory.delete"),
     "sweep": CrashPoint("services.store.sweeper:Sweeper.sweep"),
     "ledger_write": CrashPoint("services.ledger.database:LedgerDatabase.write_items"),
-    "ledger_append": CrashPoint("storage.ledger:Ledger.append_entry"),
-    "ledger_watermark": CrashPoint("storage.ledger:Ledger.write_watermark"),
-    "erasure_archive": CrashPoint("storage.ledger:Ledger.put_erasures"),
-    "commit": CrashPoint("storage.commit_log:CommitLog.commit", lambda log, changes: bool(changes.state)),
-    "version_commit": CrashPoint("storage.commit_log:CommitLog.commit", lambda log, changes: bool(changes.serving)),
-    "grantor_update": CrashPoint("control.grantor:Grantor.apply_update"),
+    "ledger_append": CrashPoint("storage.ledger.client:Ledger.append_entry"),
+    "ledger_watermark": CrashPoint("storage.ledger.client:Ledger.write_watermark"),
+    "erasure_archive": CrashPoint("storage.ledger.client:Ledger.put_erasures"),
+    "commit": CrashPoint("storage.metadata.commit_log:CommitLog.commit", lambda log, changes: bool(changes.state)),
+    "version_commit": CrashPoint(
+        "storage.metadata.commit_log:CommitLog.commit", lambda log, changes: bool(changes.serving)
+    ),
+    "grantor_update": CrashPoint("control.quorum.grantor:Grantor.apply_update"),
     "batch_write": CrashPoint("services.gateway.ingest:Ingestor._write_batch"),
     "batch_commit": CrashPoint("services.gateway.ingest:Ingestor._commit_batch"),
     "erasure_submission": CrashPoint("services.gateway.erasures:ErasureService._submit_group"),
-    "object_put": CrashPoint("storage.replicated:ReplicatedObjectStore.put"),
+    "object_put": CrashPoint("storage.objects.replicated:ReplicatedObjectStore.put"),
     "checkpoint_load": CrashPoint("training.checkpoints:CheckpointChain.load_state"),
     "checkpoint_write": CrashPoint("training.checkpoints:CheckpointChain.append_checkpoint"),
     "job_report": CrashPoint("services.trainer.server:Trainer._send_report"),
-    "model_load": CrashPoint("storage.replicated:ReplicatedObjectStore.map"),
-    "model_swap": CrashPoint("control.lease:Lease.apply_version"),
-    "lease_renewal": CrashPoint("control.lease:Lease.record_reply"),
+    "model_load": CrashPoint("storage.objects.replicated:ReplicatedObjectStore.map"),
+    "model_swap": CrashPoint("control.quorum.lease:Lease.apply_version"),
+    "lease_renewal": CrashPoint("control.quorum.lease:Lease.record_reply"),
 }
 CRASH_SIGNALS = {"kill": signal.SIGKILL, "freeze": signal.SIGSTOP}
 
@@ -63,8 +67,8 @@ def find_target(target: str, module: ModuleType | None = None) -> tuple[object, 
 
 
 def _get_process_label() -> str:
-    """Return "node/role". The supervisor passes that as the last argument, with the index of a process of several."""
-    return re.sub(r"-\d+$", "", sys.orig_argv[-1])
+    """Return "node/role", without the index of a process of several. A process that is no role has no slash."""
+    return re.sub(r"-\d+$", "", getproctitle().removeprefix("expunge "))
 
 
 def get_error_switch_name(process_label: str) -> str:
@@ -72,8 +76,9 @@ def get_error_switch_name(process_label: str) -> str:
     return f"errors@{process_label.replace('/', '@')}"
 
 
-def _add_error_switch(path: str, start_handler: Callable[..., Any]) -> Callable[..., Any]:
+def _add_error_switch(directory: str, start_handler: Callable[..., Any]) -> Callable[..., Any]:
     def start_or_fail(server: object, routes: object, label: str, body: object) -> object:
+        path = os.path.join(directory, get_error_switch_name(_get_process_label()))
         if label != "Ping" and os.path.exists(path):
             raise importlib.import_module("expunge.errors").UnavailableError("the fault harness fails every call")
         return start_handler(server, routes, label, body)
@@ -95,7 +100,7 @@ def _crash_if_armed(path: str) -> None:
 
 def _add_crash_point(path: str, point: CrashPoint, function: Callable[..., Any]) -> Callable[..., Any]:
     def check_phase(phase: str, arguments: tuple[object, ...]) -> None:
-        if point.is_selected(*arguments):
+        if point.is_selected(*arguments) and "/" in _get_process_label():
             _crash_if_armed(f"{path}-{phase}")
 
     def call_function(*arguments: object, **options: object) -> object:
@@ -147,13 +152,13 @@ def _add_service_hooks(finder: _WrappingFinder) -> None:
         finder.add_wrapper(point.target, functools.partial(_add_crash_point, path, point))
     if not os.environ.get(DEFAULT_WRITE_DELAY_VARIABLE):
         finder.add_wrapper("services.store.write_behind:WriteBehind.__init__", _shorten_write_delay)
-    path = os.path.join(os.environ[CRASH_DIRECTORY_VARIABLE], get_error_switch_name(_get_process_label()))
-    finder.add_wrapper("transport.rpc:RpcServer.start_handler", functools.partial(_add_error_switch, path))
+    add_error_switch = functools.partial(_add_error_switch, os.environ[CRASH_DIRECTORY_VARIABLE])
+    finder.add_wrapper("transport.rpc:RpcServer.start_handler", add_error_switch)
 
 
 def install_hooks() -> None:
-    """`expunge worker` forks its processes, which inherit only the planted bug: the other hooks need a node's name."""
-    is_service = "expunge.services.main" in sys.orig_argv
+    """The roles inherit the hooks from their fork server. Those of a worker get only the planted bug."""
+    is_service = "expunge.cluster.fork_server" in sys.orig_argv
     if not is_service and sys.orig_argv[1:4] != ["-m", "expunge", "worker"]:
         return
     finder = _WrappingFinder()

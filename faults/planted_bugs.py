@@ -91,26 +91,33 @@ def _hold_shared_lock(function: Function) -> Function:
 
 
 PLANTED_BUGS = {
-    "lost_archive": PlantedBug("P1", "storage.ledger:Ledger.put_erasures", _skip_write, "archived_erasure"),
+    "lost_archive": PlantedBug("P1", "storage.ledger.client:Ledger.put_erasures", _skip_write, "archived_erasure"),
     "fence_keeps_voter": PlantedBug(
         "P2", "control.shards:ShardTransitions._replace_model", _keep_voter, "frozen_trainers"
     ),
     "early_acknowledgment": PlantedBug(
-        "P2", "control.acknowledgment:GrantorTracker.get_enforced_version", _return_infinity, "isolated_predictor"
+        "P2",
+        "control.versions.acknowledgment:GrantorTracker.get_enforced_version",
+        _return_infinity,
+        "isolated_predictor",
     ),
     "tombstones_by_another_layout": PlantedBug(
         "P2", "training.shard_records:ShardReader.find_erased_partitions", _select_by_ledger_indexes, "second_layout"
     ),
-    "no_lease_check": PlantedBug("P2", "control.lease:Lease.is_held", _return_true, "isolated_predictor"),
+    "no_lease_check": PlantedBug("P2", "control.quorum.lease:Lease.is_held", _return_true, "isolated_predictor"),
     "no_round_without_token": PlantedBug(
-        "P3", "control.lease:Lease.has_checked_since", _return_true, "isolated_predictor"
+        "P3", "control.quorum.lease:Lease.has_checked_since", _return_true, "isolated_predictor"
     ),
-    "ignored_token": PlantedBug("P3", "control.lease:Lease.has_reached", _return_true, "isolated_predictor"),
+    "ignored_token": PlantedBug("P3", "control.quorum.lease:Lease.has_reached", _return_true, "isolated_predictor"),
     "reversed_slice": PlantedBug("P5", "training.slice_training:train_parts", _reverse_rows),
     "checkpoint_by_position": PlantedBug("P7", "training.checkpoints:CheckpointChain.append_key", _ignore_slice_digest),
     "lost_record": PlantedBug("P7", "services.gateway.ingest:Ingestor._write_batch", _drop_last_row),
     "leader_never_resigns": PlantedBug(
-        "P7", "control.reachability:Reachability.check_majority", _return_true, "unreachable_leader", is_manual=True
+        "P7",
+        "control.quorum.reachability:Reachability.check_majority",
+        _return_true,
+        "unreachable_leader",
+        is_manual=True,
     ),
     "read_under_shared_lock": PlantedBug(
         "P7",

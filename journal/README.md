@@ -144,6 +144,7 @@ iteration, individual erasure and ingest job.
 - [Reading the whole tree before the release](decisions/release-read.md)
 - [Reading the one recovery against the paths that it replaced](decisions/recovery-review.md)
 - [The duration of CI](decisions/ci-duration.md)
+- [Forking the roles from one preloaded process](decisions/fork-server.md)
 - [The benchmark harness and the peers](decisions/benchmark-harness.md)
 - [Synthetic data](decisions/synthetic-data.md)
 - [The checks of 0.6.0, and what its fixes cost](decisions/release-checks.md)

@@ -1,8 +1,6 @@
 import threading
 from contextlib import suppress
 
-import psutil
-
 from tests.support.machines import NODE_NAMES, MachineCluster
 from tests.support.system import MODEL_TABLE
 from tests.support.waiting import wait_until
@@ -15,8 +13,7 @@ def test_empty_node_that_starts_without_a_leader_answers_with_an_error_that_clie
             client.get_status()
         path = tmp_path / "d" / "etc" / "expunge.toml"
         path.write_text(path.read_text().replace(MODEL_TABLE, ""))
-        children = [child for name in NODE_NAMES for child in psutil.Process(cluster.supervisors[name].pid).children()]
-        controllers = [child for child in children if child.cmdline()[-1].endswith("/controller")]
+        controllers = cluster.list_processes("controller", NODE_NAMES)
         for controller in controllers:
             controller.suspend()
         cluster.launch_nodes("d")

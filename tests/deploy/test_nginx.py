@@ -9,7 +9,6 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
 from http.client import HTTPSConnection
 
-import psutil
 import pytest
 
 from expunge import Client
@@ -181,8 +180,7 @@ def test_refusals_of_one_client_do_not_fail_the_requests_of_others(cluster, tmp_
 
 @contextmanager
 def suspend_role(cluster, role, node_names):
-    children = [child for name in node_names for child in psutil.Process(cluster.supervisors[name].pid).children()]
-    processes = [child for child in children if f"/{role}" in child.cmdline()[-1]]
+    processes = cluster.list_processes(role, node_names)
     assert processes
     try:
         for process in processes:

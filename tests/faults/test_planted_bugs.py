@@ -22,7 +22,7 @@ def test_wrapped_function_exists(target: str) -> None:
 
 @pytest.mark.parametrize(
     ("arguments", "is_planted"),
-    [("expunge.services.main node-0/trainer-0", True), ("expunge worker", True), ("expunge status", False)],
+    [("expunge.cluster.fork_server {}", True), ("expunge worker", True), ("expunge status", False)],
 )
 def test_planted_bug_reaches_the_processes_of_a_cluster(arguments: str, is_planted: bool, tmp_path: Path) -> None:
     program = f"""

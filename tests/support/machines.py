@@ -10,7 +10,7 @@ import ssl
 import subprocess
 import urllib.error
 import urllib.request
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
@@ -22,6 +22,7 @@ from expunge.cluster.ports import reserve_ports
 from expunge.cluster.process_group import ProcessGroup
 from expunge.cluster.temporary import EXPUNGE_COMMAND
 from expunge.config import PORTS_PER_NODE, NodeConfig
+from faults.cluster import get_process_label
 from tests.support.commands import get_json_output
 from tests.support.system import MODEL_TABLE, SHARD_COUNT, HttpReply
 from tests.support.waiting import WAIT_SECONDS, wait_until
@@ -107,9 +108,14 @@ class MachineCluster:
         self.nodes[name] = NodeConfig(name, base_port=reserve_ports(1, self._resources))
         self._write_files([name])
 
+    def list_processes(self, role: str, names: Iterable[str]) -> list[psutil.Process]:
+        supervisors = [psutil.Process(self.supervisors[name].pid) for name in names]
+        descendants = [process for supervisor in supervisors for process in supervisor.children(recursive=True)]
+        return [process for process in descendants if f"/{role}" in get_process_label(process)]
+
     def kill_nodes(self, *names: str) -> None:
         supervisors = [psutil.Process(self.supervisors[name].pid) for name in names]
-        processes = [process for supervisor in supervisors for process in (supervisor, *supervisor.children())]
+        processes = [item for supervisor in supervisors for item in (supervisor, *supervisor.children(recursive=True))]
         for process in processes:
             with suppress(psutil.NoSuchProcess):
                 process.kill()

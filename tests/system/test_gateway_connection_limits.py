@@ -7,6 +7,7 @@ import psutil
 import pytest
 
 from expunge import Client
+from faults.cluster import get_process_label
 from tests.support.system import create_config, create_records, read_reply, send_request, start_request
 from tests.support.waiting import WAIT_SECONDS, wait_until
 
@@ -17,7 +18,7 @@ def find_process(description, role):
     return next(
         child
         for child in psutil.Process().children(recursive=True)
-        if child.pid in {process.pid for process in description.processes} and f"/{role}" in child.cmdline()[-1]
+        if child.pid in {process.pid for process in description.processes} and f"/{role}" in get_process_label(child)
     )
 
 

@@ -12,7 +12,7 @@ from cyclopts import App, CycloptsError, Parameter, UnknownCommandError
 from expunge.cli.integers import check_integer_arguments
 from expunge.cli.output import print_error
 from expunge.cluster.kernel_cache import select_kernel_cache
-from expunge.cluster.processes import THREAD_COUNT_VARIABLES
+from expunge.cluster.launcher import THREAD_COUNT_VARIABLES
 from expunge.errors import ExpungeError, InvalidInputError
 
 # Command name, module in `expunge.cli.commands`, summary. A module is imported only when its command runs.

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from expunge.catalog import DEFAULT_ENSEMBLE_ID, create_built_in_specification
 from expunge.cluster.deployment import Deployment, check_stored_model_version, read_model_version, store_deployment
+from expunge.cluster.launcher import Launcher
 from expunge.cluster.preparation import prepare_model
 from expunge.errors import ExpungeError, InvalidInputError
 from expunge.protocol import GetCatalog
@@ -24,11 +25,13 @@ logger = logging.getLogger(__name__)
 LEADER_TIMEOUT_SECONDS = 30
 
 
-def prepare_deployment(deployment: Deployment, is_new_cluster: bool, is_joining: bool) -> Deployment:
+def prepare_deployment(
+    deployment: Deployment, launcher: Launcher, is_new_cluster: bool, is_joining: bool
+) -> Deployment:
     """Check the model, fill the kernel cache and store `deployment`. Return it with the results of the checks."""
     specification = deployment.config.get_specification()
     try:
-        model = prepare_model(specification)
+        model = prepare_model(specification, launcher)
         check_stored_model_version(deployment, model.version)
     except InvalidInputError as error:
         if ":" not in specification.model.name or (is_new_cluster and not deployment.is_restoring):
@@ -37,7 +40,7 @@ def prepare_deployment(deployment: Deployment, is_new_cluster: bool, is_joining:
         if is_joining:
             asyncio.run(check_promoted_model(deployment))
         logger.warning("starting without the configuration's plug-in, whose ensemble may be deleted: %s", error)
-        prepare_model(create_built_in_specification(specification))
+        prepare_model(create_built_in_specification(specification), launcher)
         store_deployment(deployment, read_model_version(deployment))
         return deployment
     if model.error and is_new_cluster and not deployment.config.serving.allow_nonconforming_model:

@@ -1,14 +1,17 @@
 """Validates the model and fills Numba's cache once, so that the cluster's processes do not all compile at once.
 
-This runs in a short-lived subprocess, which keeps Numba and plug-in code out of the supervisor.
+This runs in a short-lived process, which keeps Numba and plug-in code out of the supervisor.
 """
 
+import asyncio
 import os
-import subprocess
 import sys
+from contextlib import ExitStack
 
 import msgspec
 
+from expunge.cluster.fork_server import Launch, Preload
+from expunge.cluster.launcher import Launcher
 from expunge.cluster.process_group import ProcessGroup
 from expunge.config import TrainingSpecification
 from expunge.errors import ExpungeError, InvalidInputError
@@ -20,15 +23,26 @@ class PreparedModel(msgspec.Struct, frozen=True):
     error: str
 
 
-def prepare_model(specification: TrainingSpecification) -> PreparedModel:
+def prepare_model(specification: TrainingSpecification, launcher: Launcher | None = None) -> PreparedModel:
     """Raise InvalidInputError if the model cannot be loaded."""
-    command = [sys.executable, "-m", "expunge.cluster.preparation"]
-    with ProcessGroup() as group:
-        data = msgspec.json.encode(specification)
-        result = subprocess.run(command, input=data, capture_output=True, process_group=group.id)
-    if result.returncode != 0:
-        raise InvalidInputError(f"cannot load the model: {result.stderr.decode(errors='replace').strip()[-2000:]}")
-    return msgspec.json.decode(result.stdout.splitlines()[-1], type=PreparedModel)
+    with ExitStack() as resources:
+        return asyncio.run(_run_process(specification, launcher or resources.enter_context(Launcher(Preload()))))
+
+
+async def _run_process(specification: TrainingSpecification, launcher: Launcher) -> PreparedModel:
+    read_descriptor, write_descriptor = os.pipe()
+    with open(read_descriptor, "rb", buffering=0) as output_file, ProcessGroup() as group:
+        with open(write_descriptor, "wb"):
+            launch = Launch(f"{__name__}:{_run_preparation.__name__}", "model-preparation", group.id)
+            process = await launcher.start_process(launch, msgspec.json.encode(specification), write_descriptor)
+        output = asyncio.create_task(asyncio.to_thread(output_file.read))
+        result = await process.channel.readline()
+        await process.wait()
+        group.kill_members()  # A plug-in's own children would keep the pipe open.
+        output_text = (await output).decode(errors="replace").strip()
+    if not result:
+        raise InvalidInputError(f"cannot load the model: {output_text[-2000:]}")
+    return msgspec.json.decode(result, type=PreparedModel)
 
 
 def prepare_model_in_process(specification: TrainingSpecification) -> PreparedModel:
@@ -42,13 +56,10 @@ def prepare_model_in_process(specification: TrainingSpecification) -> PreparedMo
 
 
 def _run_preparation() -> None:
+    """Standard input is a socket, which has the specification and receives the result."""
     try:
-        model = prepare_model_in_process(msgspec.json.decode(sys.stdin.buffer.read(), type=TrainingSpecification))
+        model = prepare_model_in_process(msgspec.json.decode(sys.stdin.buffer.readline(), type=TrainingSpecification))
     except ExpungeError as error:
         sys.exit(str(error))
-    print(f"\n{msgspec.json.encode(model).decode()}", flush=True)
+    os.write(sys.stdin.fileno(), msgspec.json.encode(model) + b"\n")
     os._exit(0)
-
-
-if __name__ == "__main__":
-    _run_preparation()

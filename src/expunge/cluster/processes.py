@@ -5,43 +5,51 @@ import logging
 import os
 import shutil
 import signal
-import sys
+from abc import ABC, abstractmethod
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
+from typing import BinaryIO
 
 import msgspec
 
+from expunge.catalog import create_built_in_specification
+from expunge.cluster.deployment import Deployment
 from expunge.cluster.files import create_private_directory, open_private
-from expunge.cluster.ports import has_listening_socket, is_listening, list_services
-from expunge.config import ProcessSettings
+from expunge.cluster.fork_server import Launch, Preload
+from expunge.cluster.launcher import ForkedProcess, Launcher
+from expunge.cluster.ports import list_services
+from expunge.config import Config, ProcessSettings, TrainingSpecification
 from expunge.services.trainer.heartbeats import DESCRIPTOR_VARIABLE
 
 logger = logging.getLogger(__name__)
 
 RESTART_DELAY_SECONDS = 1.0
 MAX_LOG_BYTES = 8 * 1024**2
-TRAINER_NICENESS = 19
-# Parallelism comes from processes. Thread pools would oversubscribe the cores, and can change a plug-in's weights.
-THREAD_COUNT_VARIABLES = ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS", "VECLIB_MAXIMUM_THREADS")
-# By default glibc returns each freed object buffer to the kernel, and the next one costs a page fault every 4 KiB.
-_ALLOCATOR_VARIABLES = {"MALLOC_MMAP_THRESHOLD_": str(8 * 1024**2), "MALLOC_TRIM_THRESHOLD_": str(32 * 1024**2)}
-# A job frees its whole shard at once. One arena lets the next job reuse those pages, whichever thread runs it.
-_TRAINER_ALLOCATOR_VARIABLES = {"MALLOC_TRIM_THRESHOLD_": str(160 * 1024**2), "MALLOC_ARENA_MAX": "1"}
 
 
-class SupervisedProcess:
-    """Runs one role. Nothing is kept open in the node's directory, which may be replaced while the process is dead."""
+def create_launcher(deployment: Deployment) -> Launcher:
+    """Return a launcher that preloads the modules and the kernels that the processes of `deployment` need."""
+    roles, config = {settings.role for settings in deployment.list_processes()} - {"etcd"}, deployment.config
+    module_names = ["expunge.cluster.role_process", *(f"expunge.services.{role}.server" for role in sorted(roles))]
+    if "controller" in roles and config.cluster.metadata == "etcd":
+        module_names.append("expunge.storage.metadata.etcd_metadata")
+    needs_kernels = not roles.isdisjoint({"gateway", "predictor", "trainer"})
+    return Launcher(Preload(tuple(module_names), get_kernel_specification(config) if needs_kernels else None))
+
+
+def get_kernel_specification(config: Config) -> TrainingSpecification:
+    """Return the specification whose kernels a process loads before it forks, which is never that of a plug-in."""
+    specification = config.get_specification()
+    return create_built_in_specification(specification) if ":" in specification.model.name else specification
+
+
+class SupervisedProcess(ABC):
+    """Nothing is kept open in the node's directory, which may be replaced while the process is dead."""
 
     stop_timeout_seconds = 10.0
 
-    def __init__(
-        self,
-        settings: ProcessSettings,
-        group_id: int,
-        on_pid_change: Callable[[], None],
-        heartbeat_descriptor: int | None = None,
-    ) -> None:
+    def __init__(self, settings: ProcessSettings, group_id: int, on_pid_change: Callable[[], None]) -> None:
         self.settings = settings
         has_replicas = settings.role in ("trainer", "predictor")
         file_stem = f"{settings.role}-{settings.process_index}" if has_replicas else settings.role
@@ -50,9 +58,8 @@ class SupervisedProcess:
         # Exits with an error status, as opposed to a signal.
         self.failure_count = 0
         self._group_id = group_id
-        self._heartbeat_descriptor = heartbeat_descriptor
         self._on_pid_change = on_pid_change
-        self._process: asyncio.subprocess.Process | None = None
+        self._process: asyncio.subprocess.Process | ForkedProcess | None = None
 
     def get_pid(self) -> int | None:
         """Return the pid, or None while the process is dead."""
@@ -91,15 +98,9 @@ class SupervisedProcess:
             with suppress(ProcessLookupError):
                 os.kill(pid, signal_number)
 
+    @abstractmethod
     async def is_listening(self) -> bool:
-        node, pid = self.settings.node, self.get_pid()
-        for service in list_services(self.settings)[:1]:
-            if pid is None or not await is_listening(node, service):
-                return False
-            # Another program may have taken the port since the supervisor found it free.
-            if not await asyncio.to_thread(has_listening_socket, pid, node.get_port(service)):
-                return False
-        return self.get_pid() is not None
+        """Return whether this process, and not another program, listens on the port of its role."""
 
     def rotate_log(self) -> None:
         """Move a log over MAX_LOG_BYTES to `*.log.1`. The process appends, so it continues in the truncated file."""
@@ -116,38 +117,46 @@ class SupervisedProcess:
             return file.read().decode(errors="replace")
         return ""
 
+    @abstractmethod
     async def _run_once(self) -> int:
-        command = [sys.executable, "-m", "expunge.services.main", self.name]
-        environment = os.environ | dict.fromkeys(THREAD_COUNT_VARIABLES, "1")
-        if self.settings.role == "trainer":
-            environment = _TRAINER_ALLOCATOR_VARIABLES | environment
-        if self.settings.role in ("trainer", "store", "ledger", "reducer", "predictor"):
-            environment = _ALLOCATOR_VARIABLES | environment
-        if self._heartbeat_descriptor is not None:
-            environment[DESCRIPTOR_VARIABLE] = str(self._heartbeat_descriptor)
-        process = await self._spawn(command, environment)
-        if self.settings.role == "trainer":
-            # The process starts no thread before it has read its settings, so every thread inherits the priority.
-            with suppress(ProcessLookupError):
-                os.setpriority(os.PRIO_PROCESS, process.pid, TRAINER_NICENESS)
-                if sys.platform == "linux" and self.settings.config.training.idle_priority:
-                    os.sched_setscheduler(process.pid, os.SCHED_IDLE, os.sched_param(0))
-        assert process.stdin is not None
-        process.stdin.write(msgspec.json.encode(self.settings) + b"\n")
-        return await process.wait()
+        """Start the process, and return its exit status."""
 
-    async def _spawn(self, command: list[str], environment: dict[str, str]) -> asyncio.subprocess.Process:
+    def _open_log(self) -> BinaryIO:
         create_private_directory(self.log_path.parent)
-        with open(self.log_path, "ab", opener=open_private) as log_file:
-            self._process = await asyncio.create_subprocess_exec(
-                *command,
-                env=environment,
-                stdin=asyncio.subprocess.PIPE,
-                stdout=log_file,
-                stderr=log_file,
-                process_group=self._group_id,
-                pass_fds=() if self._heartbeat_descriptor is None else (self._heartbeat_descriptor,),
-                umask=0o077,
+        return open(self.log_path, "ab", opener=open_private)
+
+
+class SupervisedRole(SupervisedProcess):
+    """Runs one of Expunge's own roles."""
+
+    def __init__(
+        self,
+        settings: ProcessSettings,
+        group_id: int,
+        on_pid_change: Callable[[], None],
+        launcher: Launcher,
+        heartbeat_descriptor: int | None = None,
+    ) -> None:
+        super().__init__(settings, group_id, on_pid_change)
+        self._launcher = launcher
+        self._descriptors = {} if heartbeat_descriptor is None else {DESCRIPTOR_VARIABLE: heartbeat_descriptor}
+        self._port_reports: set[bytes] = set()
+
+    async def is_listening(self) -> bool:
+        reports = {b"%d\n" % self.settings.node.get_port(service) for service in list_services(self.settings)[:1]}
+        return self.get_pid() is not None and reports <= self._port_reports
+
+    async def _run_once(self) -> int:
+        entry_point = "expunge.cluster.role_process:run_supervised_role"
+        launch = Launch(entry_point, self.name, self._group_id, tuple(self._descriptors))
+        self._port_reports.clear()
+        with self._open_log() as log_file:
+            self._process = process = await self._launcher.start_process(
+                launch, msgspec.json.encode(self.settings), log_file.fileno(), list(self._descriptors.values())
             )
         self._on_pid_change()
-        return self._process
+        # The channel is reset if the process was killed before it had read its settings.
+        with suppress(ConnectionError):
+            async for line in process.channel:
+                self._port_reports.add(line)
+        return await process.wait()

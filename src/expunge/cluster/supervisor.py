@@ -19,9 +19,10 @@ from expunge.cluster.archive_location import check_archive_location, claim_lost_
 from expunge.cluster.defaults import fetch_leader_identity, wait_for_cluster_identity
 from expunge.cluster.deployment import Deployment, read_model_version, read_stored_cluster
 from expunge.cluster.files import write_private_file
+from expunge.cluster.launcher import Launcher
 from expunge.cluster.model_requirement import check_promoted_model, prepare_deployment
 from expunge.cluster.process_group import ProcessGroup
-from expunge.cluster.processes import SupervisedProcess
+from expunge.cluster.processes import SupervisedProcess, SupervisedRole, create_launcher
 from expunge.cluster.quorum_synchronizer import QuorumSynchronizer
 from expunge.cluster.sqlite_lock import watch_write_lock
 from expunge.cluster.supervisor_server import serve_supervisor_port
@@ -54,8 +55,9 @@ STOP_STAGES: tuple[tuple[Role, ...], ...] = (("gateway", "predictor", "trainer")
 class Supervisor:
     """The caller holds the lock of the data directory. `Deployment.roles` selects the processes."""
 
-    def __init__(self, deployment: Deployment) -> None:
+    def __init__(self, deployment: Deployment, launcher: Launcher | None = None) -> None:
         self._deployment = deployment
+        self._launcher = launcher or create_launcher(deployment)
         # Each process, with the task that restarts it.
         self._processes: dict[SupervisedProcess, asyncio.Task[None]] = {}
         self._etcd_members: dict[NodeConfig, ManagedEtcd] = {}
@@ -67,6 +69,7 @@ class Supervisor:
         """Run the processes for the duration of the block, which starts when they are listening."""
         group, servers = ProcessGroup(), AsyncExitStack()
         try:
+            servers.enter_context(self._launcher)
             servers.push_async_callback(self._synchronizer.pool.close)
             self._heartbeats = HeartbeatMonitor(lambda pid: any(item.get_pid() == pid for item in self._processes))
             servers.callback(self._heartbeats.close)
@@ -179,7 +182,7 @@ class Supervisor:
     def _create_process(self, settings: ProcessSettings, group: ProcessGroup) -> SupervisedProcess:
         if settings.role != "etcd":
             heartbeat_descriptor = self._heartbeats.write_descriptor if settings.role == "trainer" else None
-            return SupervisedProcess(settings, group.id, self._pid_changed.set, heartbeat_descriptor)
+            return SupervisedRole(settings, group.id, self._pid_changed.set, self._launcher, heartbeat_descriptor)
         from expunge.cluster.etcd.member import ManagedEtcd  # gRPC takes about 0.3 s to import.
 
         self._etcd_members[settings.node] = ManagedEtcd(settings, group.id, self._pid_changed.set, self._synchronizer)
@@ -267,8 +270,10 @@ def run_deployment(deployment: Deployment, on_ready: Callable[[ClusterDescriptio
         deployment = dataclasses.replace(deployment, config=config)
     next_deployment: Deployment | None = deployment
     while next_deployment:
-        next_deployment = prepare_deployment(next_deployment, is_new_cluster, is_new_directory and not is_new_cluster)
-        next_deployment = asyncio.run(_supervise_until_signal(next_deployment, on_ready))
+        with create_launcher(next_deployment) as launcher:
+            is_joining = is_new_directory and not is_new_cluster
+            next_deployment = prepare_deployment(next_deployment, launcher, is_new_cluster, is_joining)
+            next_deployment = asyncio.run(_supervise_until_signal(next_deployment, launcher, on_ready))
 
 
 async def _join_object_store(deployment: Deployment) -> bool:
@@ -303,10 +308,10 @@ async def _find_inherited_deployment(deployment: Deployment) -> Deployment | Non
 
 
 async def _supervise_until_signal(
-    deployment: Deployment, on_ready: Callable[[ClusterDescription], None]
+    deployment: Deployment, launcher: Launcher, on_ready: Callable[[ClusterDescription], None]
 ) -> Deployment | None:
     """Return None after a stop signal, or the deployment to run instead if the cluster has another specification."""
-    supervisor = Supervisor(deployment)
+    supervisor = Supervisor(deployment, launcher)
     next_deployment: Deployment | None = None
     refusal: ExpungeError | None = None
 

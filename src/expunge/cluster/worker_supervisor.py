@@ -5,7 +5,6 @@ starts in milliseconds, and shares most of its memory (journal/decisions/workers
 """
 
 import asyncio
-import gc
 import logging
 import os
 import signal
@@ -17,11 +16,13 @@ from secrets import token_hex
 
 from msgspec.structs import replace
 
-from expunge.catalog import EnsembleDefinition, create_built_in_specification
+from expunge.catalog import EnsembleDefinition
 from expunge.cluster.credentials import generate_secrets
 from expunge.cluster.files import write_private_file
+from expunge.cluster.fork_server import freeze_objects, set_process_label
 from expunge.cluster.preparation import prepare_model
-from expunge.cluster.processes import RESTART_DELAY_SECONDS, TRAINER_NICENESS, SupervisedProcess
+from expunge.cluster.processes import RESTART_DELAY_SECONDS, SupervisedProcess, get_kernel_specification
+from expunge.cluster.role_process import run_role
 from expunge.config import NodeConfig, ProcessSettings, TlsConfig
 from expunge.errors import ExpungeError
 from expunge.models.registry import load_model
@@ -29,7 +30,6 @@ from expunge.protocol import WORKER_NAME_PREFIX
 from expunge.services.core_dumps import disable_core_dumps
 from expunge.services.ensemble_models import check_model_version
 from expunge.services.identity import create_identity
-from expunge.services.main import run_service
 from expunge.services.trainer.heartbeats import DESCRIPTOR_VARIABLE, MONITOR_INTERVAL_SECONDS, HeartbeatMonitor
 from expunge.services.worker.protocol import Enrollment
 from expunge.services.worker.server import WorkerServices
@@ -68,8 +68,7 @@ def _prepare_kernels(settings: ProcessSettings, ensembles: Sequence[EnsembleDefi
         # A plug-in may start threads or open a GPU, neither of which survives a fork, so only the slots load it.
         model = prepare_model(specification) if ":" in specification.model.name else load_model(specification)
         check_model_version(ensemble, create_identity(settings), model.version)
-    specification = settings.config.get_specification()
-    compile_kernels(create_built_in_specification(specification) if ":" in specification.model.name else specification)
+    compile_kernels(get_kernel_specification(settings.config))
 
 
 class WorkerSupervisor:
@@ -92,9 +91,7 @@ class WorkerSupervisor:
             _prepare_kernels(self._settings, self._ensembles)
             if slot_count:
                 asyncio.run(self._services.load_tombstones(self._settings, timeout_seconds))
-            # A collection in a child would otherwise write to, and so copy, the pages of every object.
-            gc.collect()
-            gc.freeze()
+            freeze_objects()
             config = self._settings.config
             config = replace(config, serving=replace(config.serving, processes_per_node=predictor_count))
             for index in range(predictor_count):
@@ -117,11 +114,11 @@ class WorkerSupervisor:
             signal.signal(signal.SIGINT, signal.SIG_IGN)
             os.close(self._write_descriptor)
             os.dup2(self._read_descriptor, 0)
+            set_process_label(f"worker/{settings.role}-{settings.process_index}")
             if settings.role == "predictor":
-                run_service(settings, self._services.run_predictor)
+                run_role(settings, self._services.run_predictor)
             os.environ[DESCRIPTOR_VARIABLE] = str(self._heartbeats.write_descriptor)
-            os.nice(TRAINER_NICENESS)
-            run_service(settings, self._services.run_trainer)
+            run_role(settings, self._services.run_trainer)
         finally:
             os._exit(1)
 

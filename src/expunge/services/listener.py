@@ -12,6 +12,8 @@ import socket
 import ssl
 from collections.abc import Callable
 
+from expunge.transport.listen_reports import report_listening
+
 logger = logging.getLogger(__name__)
 
 BACKLOG = 4096
@@ -46,6 +48,7 @@ class Listener:
         self._socket.setblocking(False)
         self._is_closed = False
         self._resume_accepting()
+        report_listening(port)
 
     def close(self) -> None:
         if not self._is_closed:

@@ -1,7 +1,6 @@
-"""The entry point of every Expunge process: `python -m expunge.services.main`.
+"""The event loop and the log of every role's process.
 
-It reads one JSON line of ProcessSettings from standard input, and exits when standard input closes, so that no process
-outlives its supervisor. Arguments are ignored; the supervisor passes the node and the role to label the process.
+The process exits when standard input closes, so that it never outlives its supervisor.
 """
 
 import asyncio
@@ -92,7 +91,3 @@ def run_service(settings: ProcessSettings, service: Service | None = None) -> No
     logger.info("stopped")
     log_writer.stop()
     os._exit(0)
-
-
-if __name__ == "__main__":
-    run_service(msgspec.json.decode(sys.stdin.buffer.readline(), type=ProcessSettings))

@@ -32,6 +32,7 @@ from expunge.errors import (
 from expunge.format_versions import PROTOCOL_VERSION
 from expunge.protocol import Request
 from expunge.transport.frames import MAX_BODY_BYTES, Body, FrameProtocol, encode_body
+from expunge.transport.listen_reports import report_listening
 from expunge.transport.peer_table import Address, PeerState, PeerTable, get_address
 from expunge.transport.quorum import gather_replies
 from expunge.transport.tls import create_client_context, create_server_context
@@ -131,6 +132,7 @@ class RpcServer:
         self._server = await asyncio.get_running_loop().create_server(
             lambda: _ServerConnection(self), host, port, ssl=self._context, backlog=1024
         )
+        report_listening(port)
 
     async def close(self) -> None:
         """Close every connection and cancel the running handlers."""

@@ -22,6 +22,7 @@ from expunge.cluster.etcd.raft_log import read_log_position
 from expunge.cluster.etcd.start_counters import GetMemberState, StartCounters, compute_next_counter
 from expunge.cluster.etcd.version import EtcdVersion, create_etcd_environment, list_version_flags, read_etcd_version
 from expunge.cluster.files import write_private_file
+from expunge.cluster.ports import has_listening_socket, is_listening
 from expunge.cluster.processes import SupervisedProcess
 from expunge.cluster.quorum_synchronizer import QuorumSynchronizer
 from expunge.config import NodeConfig, ProcessSettings
@@ -84,6 +85,13 @@ class ManagedEtcd(SupervisedProcess):
             await self.counters.advance_counter()
         await self._peers.close()
 
+    async def is_listening(self) -> bool:
+        node, pid = self.settings.node, self.get_pid()
+        if pid is None or not await is_listening(node, "etcd"):
+            return False
+        # etcd reports nothing before it has a quorum, so this reads the machine's socket table, once for each start.
+        return await asyncio.to_thread(has_listening_socket, pid, node.get_port("etcd")) and self.get_pid() == pid
+
     async def read_member_state(self) -> MemberState:
         name = self.settings.node.name
         if self._must_rejoin:
@@ -102,7 +110,17 @@ class ManagedEtcd(SupervisedProcess):
         self.counters.running_counter = counter
         await self.counters.exchange_counter(counter)
         log_offset = self.log_path.stat().st_size if self.log_path.exists() else 0
-        process = await self._spawn(command, create_etcd_environment())
+        with self._open_log() as log_file:
+            self._process = process = await asyncio.create_subprocess_exec(
+                *command,
+                env=create_etcd_environment(),
+                stdin=asyncio.subprocess.DEVNULL,
+                stdout=log_file,
+                stderr=log_file,
+                process_group=self._group_id,
+                umask=0o077,
+            )
+        self._on_pid_change()
         comparison = asyncio.create_task(self._kill_member_on_divergence())
         start_commit = asyncio.create_task(self._commit_start())
         try:
