@@ -79,9 +79,9 @@ class EnsembleConfig(SpecificationSection, frozen=True):
     # A regular expression that each canonical user id must match. It decides no hash, so it is the one key of this
     # table that may change, and `get_specification` leaves it out.
     user_id_pattern: str | None = None
-    # The `user_id_pattern` with which the cluster was created, or "". None if the cluster is older than today's id
-    # checks. While the two differ, the stored ids are scanned once (`services/gateway/damaged_ids.py`).
-    initial_id_pattern: str | None = None
+    # True if the cluster has refused damaged ids since its creation. The stored ids of an older one are scanned once
+    # (`services/gateway/id_scan.py`).
+    has_checked_ids: bool = False
 
     def __post_init__(self) -> None:
         super().__post_init__()
