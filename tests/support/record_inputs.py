@@ -18,9 +18,9 @@ REQUEST_FORMATS = ["json", "arrow", "sdk"]
 ENTRY_POINTS = [*FILE_FORMATS, *REQUEST_FORMATS]
 
 
-def decode_records(entry_point, records, directory, verbatim_ids=False):
+def decode_records(entry_point, records, directory, verbatim_ids=False, ensemble=None):
     """Return the validated table of `records`, or raise InvalidInputError."""
-    ensemble = EnsembleConfig()
+    ensemble = ensemble or EnsembleConfig()
     if entry_point == "json":
         return decode_json_records(json.dumps({"records": records, "verbatim_ids": verbatim_ids}).encode(), ensemble)
     if entry_point == "sdk":

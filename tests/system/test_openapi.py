@@ -33,6 +33,7 @@ EXAMPLE_BODIES = {
     "search_conflicts": {"user_id": "u1"},
     "preview_erasure": {"user_ids": ["u1"]},
     "search_damaged_ids": {"user_ids": ["u1"]},
+    "check_ids": {"user_ids": ["u1"]},
     "get_results": {"user_ids": ["u0"]},
     "predict_scores": {"texts": ["word1"]},
     "infer_model": INFERENCE_BODY,

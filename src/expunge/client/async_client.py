@@ -63,6 +63,7 @@ from expunge.errors import (
 )
 from expunge.formats import ERASURE_STATES, ErasureState
 from expunge.privacy.bodies import (
+    CanonicalIdList,
     ConflictList,
     DamagedId,
     DamagedIdList,
@@ -348,6 +349,11 @@ class AsyncClient:
         finally:
             for call in calls:
                 call.cancel()
+
+    async def normalize_user_ids(self, user_ids: Sequence[Id], *, verbatim_ids: bool = False) -> list[str | None]:
+        """Return the canonical spelling of each of up to 100,000 `user_ids`, or None if an erasure would refuse it."""
+        request = HttpRequest("POST", "/v1/id-checks", encode_user_ids(user_ids, verbatim_ids))
+        return decode_reply(await self._gateways.call(request), CanonicalIdList).user_ids
 
     async def find_damaged_ids(self, user_ids: Sequence[Id]) -> list[DamagedId]:
         """Return the common damaged spellings of `user_ids`, such as `7.0` for `7`, that still have records."""

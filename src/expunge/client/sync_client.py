@@ -217,6 +217,7 @@ class Client:
 
     ingest_arrow = create_blocking_method(AsyncClient.ingest_arrow)
     check_corrections = create_blocking_method(AsyncClient.check_corrections)
+    normalize_user_ids = create_blocking_method(AsyncClient.normalize_user_ids)
     find_damaged_ids = create_blocking_method(AsyncClient.find_damaged_ids)
     get_receipt = create_blocking_method(AsyncClient.get_receipt)
     get_user_receipts = create_blocking_method(AsyncClient.get_user_receipts)

@@ -25,7 +25,7 @@ from expunge.transport.rpc import RpcPool
 PROBE_TIMEOUT_SECONDS = 1.0
 POLL_INTERVAL_SECONDS = 0.2
 SPECIFICATION_KEYS = (
-    *(f"ensemble.{name}" for name in EnsembleConfig.__struct_fields__),
+    *(f"ensemble.{name}" for name in EnsembleConfig.__struct_fields__ if name != "user_id_pattern"),
     *(f"model.{name}" for name in ModelConfig.__struct_fields__),
 )
 

@@ -107,6 +107,11 @@ class UserIdList(StrictBody, frozen=True):
     verbatim_ids: bool | None = None
 
 
+class CanonicalIdList(Struct, frozen=True):
+    # In the order of the request's `user_ids`. None where an erasure would refuse the id.
+    user_ids: list[str | None]
+
+
 class DamagedId(Struct, frozen=True):
     """A damaged spelling of a requested id, and the number of records that are stored under it."""
 

@@ -93,19 +93,22 @@ def test_json_number_that_a_double_prints_as_is_refused_unless_its_writer_is_exa
 @settings(derandomize=True, deadline=None, database=None, max_examples=300)
 @given(
     st.lists(
-        st.sampled_from([*DAMAGED_IDS, *INTACT_IDS, *RESPELLED_IDS, *"0.,@{}A\n"]) | st.text(max_size=2), max_size=3
+        st.sampled_from([*DAMAGED_IDS, *INTACT_IDS, *RESPELLED_IDS, *"0.,@{}A\n", "+15035550143", "a@b.co"])
+        | st.text(max_size=2),
+        max_size=3,
     ),
-    st.sampled_from(["auto", "string", "integer", "uuid"]),
+    st.sampled_from(["auto", "string", "integer", "uuid", "phone", "email"]),
     st.booleans(),
+    st.sampled_from([None, r"\+?\d+", r"\S+", ".+", "(?!0).*", r"\w{,3}"]),
 )
-def test_column_and_single_id_agree_and_normalization_is_idempotent(parts, id_type, is_verbatim):
+def test_column_and_single_id_agree_and_normalization_is_idempotent(parts, id_type, is_verbatim, pattern):
     text = "".join(parts)
     column = pa.array([None, text] + [None] * MIN_VECTORIZED_ROW_COUNT, pa.large_string())
-    ids, refused_rows = normalize_id_column(column, id_type, is_verbatim=is_verbatim)
+    ids, refused_rows = normalize_id_column(column, id_type, is_verbatim=is_verbatim, pattern=pattern)
     try:
-        expected = normalize_id(text, id_type, is_verbatim=is_verbatim)
+        expected = normalize_id(text, id_type, is_verbatim=is_verbatim, pattern=pattern)
     except InvalidInputError as error:
         assert refused_rows[str(error)].tolist() == [1]
     else:
         assert (ids[:2].to_pylist(), refused_rows) == ([None, expected], {})
-        assert normalize_id(expected, id_type, is_verbatim=is_verbatim) == expected
+        assert normalize_id(expected, id_type, is_verbatim=is_verbatim, pattern=pattern) == expected

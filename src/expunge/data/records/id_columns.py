@@ -1,5 +1,8 @@
 """Applies `normalize_id` to a column. Arrow kernels skip the ids that it would return unchanged."""
 
+import re
+from contextlib import suppress
+
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -13,7 +16,12 @@ from expunge.errors import InvalidInputError
 
 _UUID_PATTERN = "[0-9a-f]{8}-[0-9a-f]{4}-[0-9a-f]{4}-[0-9a-f]{4}-[0-9a-f]{12}"
 # An id that matches the pattern of its type needs no conversion.
-_CANONICAL_PATTERNS = {"integer": "0|-?[1-9][0-9]*", "uuid": _UUID_PATTERN}
+_CANONICAL_PATTERNS = {
+    "integer": "0|-?[1-9][0-9]*",
+    "uuid": _UUID_PATTERN,
+    "phone": r"\+[1-9][0-9]{6,14}",
+    "email": r"[a-z0-9._%+-]+@(?:[a-z0-9-]+\.)+[a-z][a-z0-9-]+",
+}
 # Latin, Greek, Cyrillic, Hebrew and Arabic letters, kana, ideographs and Hangul. Any sequence of them is in NFC.
 _NFC_STABLE_RANGES = (
     "\x00-\u02ff\u0391-\u03ce\u0400-\u0482\u05d0-\u05ea\u0621-\u064a"  # Alphabets.
@@ -102,10 +110,12 @@ def _match_words(ids: pa.Array | pa.ChunkedArray, words: tuple[str, ...]) -> np.
 
 
 def normalize_id_column(
-    ids: pa.Array, id_type: IdType, *, is_verbatim: bool = False
+    ids: pa.Array, id_type: IdType, *, is_verbatim: bool = False, pattern: str | None = None
 ) -> tuple[pa.Array, dict[str, np.ndarray]]:
     """Return the canonical `ids`, a large_string array, and the row indexes of each refusal. A refused id is null."""
     is_candidate = _select_candidates(ids, id_type, is_verbatim).fill_null(False)
+    if pattern is not None:
+        is_candidate = pc.or_(is_candidate, _select_mismatches(ids, pattern).fill_null(False))
     if not is_candidate.true_count:
         return ids, {}
     encoded = ids.filter(is_candidate).dictionary_encode()
@@ -113,7 +123,7 @@ def normalize_id_column(
     refused_codes: dict[str, list[int]] = {}
     for code, text in enumerate(encoded.dictionary.to_pylist()):
         try:
-            values.append(normalize_id(text, id_type, is_verbatim=is_verbatim))
+            values.append(normalize_id(text, id_type, is_verbatim=is_verbatim, pattern=pattern))
         except InvalidInputError as error:
             values.append(None)
             refused_codes.setdefault(str(error), []).append(code)
@@ -138,6 +148,15 @@ def _select_candidates(ids: pa.Array, id_type: IdType, is_verbatim: bool) -> pa.
     if len(ids) < MIN_VECTORIZED_ROW_COUNT:
         return ids.is_valid()
     return pc.or_(has_invalid_size, _match_patterns(ids, patterns))
+
+
+def _select_mismatches(ids: pa.Array, pattern: str) -> pa.Array:
+    """Return a mask of at least the `ids` that do not match the operator's `pattern` in Python."""
+    # RE2 lacks some of Python's syntax, and reads `\\s` and `[[:alpha:]]` differently.
+    if len(ids) >= MIN_VECTORIZED_ROW_COUNT and not re.search(r"\\[sS]|\[:|\{,|\(\?[^:]", pattern):
+        with suppress(pa.ArrowInvalid):
+            return pc.invert(pc.match_substring_regex(ids, f"^(?:{pattern})$"))
+    return ids.is_valid()
 
 
 def _match_patterns(ids: pa.Array, patterns: list[str]) -> pa.Array:

@@ -7,6 +7,7 @@ damaged is refused. It is not repaired, because the repaired id may be another u
 
 import re
 import unicodedata
+from collections.abc import Callable
 
 from expunge.api import MAX_ID_BYTES
 from expunge.config import IdType
@@ -14,6 +15,8 @@ from expunge.data.records.spreadsheet_cells import UNSAFE_CELL_PATTERN
 from expunge.errors import InvalidInputError
 
 VERBATIM_ADVICE = "give --verbatim-ids (verbatim_ids in a request) if that is its real spelling"
+# The types that accept any text, and so need DAMAGE_PATTERNS.
+FREE_FORM_TYPES = ("auto", "string")
 
 # Controls, and the code points that Unicode renders as nothing (Default_Ignorable_Code_Point).
 _INVISIBLE = (
@@ -61,33 +64,29 @@ _ZERO_FRACTIONS = (*("." + "0" * scale for scale in (*range(1, 11), 18)), ",0", 
 _INTEGER = re.compile(r"[+-]?[0-9]+")
 _UUID = re.compile(r"(?:urn:uuid:)?\{?([0-9a-f]{8})-?([0-9a-f]{4})-?([0-9a-f]{4})-?([0-9a-f]{4})-?([0-9a-f]{12})\}?")
 _EMAIL_ADDRESS = re.compile(r"""[^\s@:/\\<>(),;"]+@(?:[^\s@:/\\<>(),;".]+\.)+[^\W\d_][\w-]+""")
+# E.164, as people group its digits. A dot is no separator, because `+15035550143.0` would gain a digit.
+_PHONE_NUMBER = re.compile(r"\+[1-9][0-9]{6,14}")
+_PHONE_SEPARATORS = re.compile(r"\Atel:|[ \xa0\u202f-]|\((?!0\))|\)")
+PATTERN_REASON = "the id does not match the cluster's user_id_pattern"
 
 
-def normalize_id(value: str | int, id_type: IdType, *, is_verbatim: bool = False) -> str:
+def normalize_id(value: str | int, id_type: IdType, *, is_verbatim: bool = False, pattern: str | None = None) -> str:
     """Return the canonical spelling of `value`, or raise InvalidInputError that does not contain it.
 
-    `is_verbatim` accepts a damaged spelling. It does not change the normalization.
+    `is_verbatim` accepts a damaged spelling. It does not change the normalization, nor `id_type` and `pattern`.
     """
     if isinstance(value, bool) or not isinstance(value, str | int):
         raise InvalidInputError(f"an id must be a string or an integer, not {type(value).__name__}")
     text = _convert_to_bounded_text(value)
-    if id_type == "integer":
-        if not _INTEGER.fullmatch(text.strip()):
-            raise InvalidInputError("an id of type integer must be a decimal integer")
-        return str(int(text.strip()))
-    if id_type == "uuid":
-        match = _UUID.fullmatch(text.strip().lower())
-        if not match:
-            raise InvalidInputError("an id of type uuid must have 32 hexadecimal digits")
-        return "-".join(match.groups())
-    if text.isascii() and text.isalnum() and text not in NULL_MARKERS:
-        return text
-    if id_type == "auto":
-        text = _convert_to_bounded_text(_normalize_auto_id(text))
-    if not is_verbatim and (reason := find_id_error(text)):
-        raise InvalidInputError(
-            f"the id {reason}, and an erasure matches only one spelling; correct it, or {VERBATIM_ADVICE}"
-        )
+    is_plain = text.isascii() and text.isalnum() and text not in NULL_MARKERS
+    if not (is_plain and id_type in FREE_FORM_TYPES):
+        text = _convert_to_bounded_text(_CONVERTERS[id_type](text))
+        if not is_verbatim and id_type in (*FREE_FORM_TYPES, "email") and (reason := find_id_error(text)):
+            raise InvalidInputError(
+                f"the id {reason}, and an erasure matches only one spelling; correct it, or {VERBATIM_ADVICE}"
+            )
+    if pattern is not None and not re.fullmatch(pattern, text, re.ASCII):
+        raise InvalidInputError(PATTERN_REASON)
     return text
 
 
@@ -109,6 +108,43 @@ def _normalize_auto_id(text: str) -> str:
         return "-".join(match.groups())
     # Lower-casing can produce a sequence that composes.
     return unicodedata.normalize("NFC", text.lower()) if _EMAIL_ADDRESS.fullmatch(text) else text
+
+
+def _normalize_integer(text: str) -> str:
+    if not _INTEGER.fullmatch(text.strip()):
+        raise InvalidInputError("an id of type integer must be a decimal integer")
+    return str(int(text.strip()))
+
+
+def _normalize_uuid(text: str) -> str:
+    if not (match := _UUID.fullmatch(text.strip().lower())):
+        raise InvalidInputError("an id of type uuid must have 32 hexadecimal digits")
+    return "-".join(match.groups())
+
+
+def _normalize_phone_number(text: str) -> str:
+    if not _PHONE_NUMBER.fullmatch(text := _PHONE_SEPARATORS.sub("", text.strip())):
+        raise InvalidInputError(
+            "an id of type phone must be a + and 7 to 15 digits, with the country code; a spreadsheet drops the +"
+            " unless the column is formatted as text"
+        )
+    return text
+
+
+def _normalize_email_address(text: str) -> str:
+    if not _EMAIL_ADDRESS.fullmatch(text := _normalize_auto_id(text.strip())):
+        raise InvalidInputError("an id of type email must be one address of the form local@domain.tld")
+    return text
+
+
+_CONVERTERS: dict[IdType, Callable[[str], str]] = {
+    "auto": _normalize_auto_id,
+    "string": str,
+    "integer": _normalize_integer,
+    "uuid": _normalize_uuid,
+    "phone": _normalize_phone_number,
+    "email": _normalize_email_address,
+}
 
 
 def find_id_error(text: str) -> str | None:

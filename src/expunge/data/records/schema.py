@@ -234,7 +234,8 @@ class _Converter:
         texts = array.cast(pa.large_string())
         if not is_required and (is_empty := pc.equal(texts, "")).true_count:
             texts = pc.if_else(is_empty, None, texts)
-        ids, refused_rows = normalize_id_column(texts, id_type, is_verbatim=self._checks.verbatim_ids)
+        pattern = self._ensemble.user_id_pattern if field == "user_id" else None
+        ids, refused_rows = normalize_id_column(texts, id_type, is_verbatim=self._checks.verbatim_ids, pattern=pattern)
         self.violations += [(rows, field, reason) for reason, rows in refused_rows.items()]
         is_exported_record_id = self._checks.is_export and field == "record_id"
         if not (self._checks.verbatim_ids or is_exported_record_id) and (rounded_rows := find_rounded_ids(texts)):

@@ -1,5 +1,6 @@
 """The connections that the parts of a gateway share."""
 
+from msgspec.structs import replace
 from starlette.requests import Request as HttpRequest
 
 from expunge.catalog import Catalog, EnsembleDefinition, resolve_catalog
@@ -23,7 +24,9 @@ class GatewayContext:
         self.nodes = list(settings.config.cluster.nodes)
         self.worker_predictor_urls: tuple[str, ...] = ()
         # The default ensemble's table. It has the cluster's id types and input, and gives the ledger's shard indexes.
-        self.ensemble = settings.config.get_specification().ensemble
+        self.ensemble = replace(
+            settings.config.get_specification().ensemble, user_id_pattern=settings.config.ensemble.user_id_pattern
+        )
         # It may be outdated. The leader refuses an erasure that was routed by one that lacks an ensemble.
         self.catalog = resolve_catalog(None, settings.config)
         self.tombstone_key = bytes.fromhex(settings.secrets.tombstone_key)

@@ -41,12 +41,10 @@ def normalize_targets(body: ErasureBody, ensemble: EnsembleConfig, received_time
     id_count = len(whole_users) + len(keys)
     if not 0 < id_count <= MAX_ERASURE_IDS:
         raise InvalidInputError(f"user_ids and records must hold 1 to {MAX_ERASURE_IDS} items in all, not {id_count}")
-    user_ids = normalize_json_ids(whole_users, ensemble.user_id_type, "user_ids[{}]", is_verbatim)
+    user_ids = normalize_user_ids(whole_users, ensemble, "user_ids[{}]", is_verbatim)
     record_ids: list[str | None] = [None] * len(user_ids)
     if keys:
-        user_ids += normalize_json_ids(
-            [key.user_id for key in keys], ensemble.user_id_type, "records[{}].user_id", is_verbatim
-        )
+        user_ids += normalize_user_ids([key.user_id for key in keys], ensemble, "records[{}].user_id", is_verbatim)
         record_ids += normalize_json_ids(
             [key.record_id for key in keys], ensemble.record_id_type, "records[{}].record_id", is_verbatim
         )
@@ -56,12 +54,33 @@ def normalize_targets(body: ErasureBody, ensemble: EnsembleConfig, received_time
     return ErasureTargets(user_ids, record_ids, received_time, requested_at, is_verbatim)
 
 
-def normalize_json_ids(values: Sequence[str | int], id_type: IdType, path_format: str, is_verbatim: bool) -> list[str]:
+def normalize_user_ids(
+    values: Sequence[str | int], ensemble: EnsembleConfig, path_format: str, is_verbatim: bool
+) -> list[str]:
+    """`is_verbatim` also lifts `user_id_pattern`, which may be newer than a user's records."""
+    pattern = None if is_verbatim else ensemble.user_id_pattern
+    return normalize_json_ids(values, ensemble.user_id_type, path_format, is_verbatim, pattern)
+
+
+def list_canonical_ids(values: Sequence[str | int], ensemble: EnsembleConfig, is_verbatim: bool) -> list[str | None]:
+    """Return the canonical spelling of each user id in `values`, or None if an erasure of it alone is refused."""
+    ids: list[str | None] = []
+    for value in values:
+        try:
+            ids += normalize_user_ids([value], ensemble, "", is_verbatim)
+        except InvalidInputError:
+            ids.append(None)
+    return ids
+
+
+def normalize_json_ids(
+    values: Sequence[str | int], id_type: IdType, path_format: str, is_verbatim: bool, pattern: str | None = None
+) -> list[str]:
     """Return the canonical `values`. An error names the refused one as `path_format` with its index."""
     ids: list[str] = []
     try:
         for value in values:
-            ids.append(normalize_id(value, id_type, is_verbatim=is_verbatim))
+            ids.append(normalize_id(value, id_type, is_verbatim=is_verbatim, pattern=pattern))
     except InvalidInputError as error:
         raise InvalidInputError(f"{path_format.format(len(ids))}: {error}") from None
     if not is_verbatim and (indexes := find_rounded_integers(values)):

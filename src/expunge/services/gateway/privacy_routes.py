@@ -24,6 +24,7 @@ from expunge.errors import InvalidInputError, NotFoundError
 from expunge.formats import ErasureStatus
 from expunge.privacy.bodies import (
     MAX_RECEIPT_USERS,
+    CanonicalIdList,
     ConflictList,
     DamagedIdList,
     ErasurePreview,
@@ -41,7 +42,7 @@ from expunge.privacy.signing import describe_public_keys
 from expunge.services.authorization import Authorizer
 from expunge.services.gateway.context import GatewayContext
 from expunge.services.gateway.damaged_ids import find_damaged_ids
-from expunge.services.gateway.erasure_requests import normalize_json_ids, normalize_targets
+from expunge.services.gateway.erasure_requests import list_canonical_ids, normalize_targets, normalize_user_ids
 from expunge.services.gateway.http import (
     Endpoint,
     create_arrow_response,
@@ -111,6 +112,7 @@ class PrivacyRoutes:
                 self.search_damaged_ids,
                 Contract(DamagedIdList, [UserIdList]),
             ),
+            Endpoint("POST", "/v1/id-checks", "erase", self.check_ids, Contract(CanonicalIdList, [UserIdList])),
             Endpoint("GET", "/v1/erasure-report", "erase", self.get_report, Contract(ErasureReport, query=ReportQuery)),
         ]
 
@@ -182,6 +184,14 @@ class PrivacyRoutes:
         matches = await self._previews.preview_erasure(users, query.part_index, query.part_count)
         return create_json_response(ErasurePreview(**msgspec.structs.asdict(matches), ensemble_id=users.ensemble.id))
 
+    async def check_ids(self, request: Request) -> Response:
+        """Return the canonical spelling of each user id, or null if it is invalid. It reads no record."""
+        body = await self._read_id_list(request)
+        if len(body.user_ids) > api.MAX_ERASURE_IDS:
+            raise InvalidInputError(f"user_ids must hold at most {api.MAX_ERASURE_IDS} items, not {len(body.user_ids)}")
+        arguments = (body.user_ids, self._context.ensemble, bool(body.verbatim_ids))
+        return create_json_response(CanonicalIdList(await asyncio.to_thread(list_canonical_ids, *arguments)))
+
     async def search_damaged_ids(self, request: Request) -> Response:
         """List the common damaged spellings of these ids, such as `7.0` for `7`, that still have records."""
         damaged_ids = await find_damaged_ids(await self._read_user_ids(request), self._context, self._previews)
@@ -248,7 +258,7 @@ class PrivacyRoutes:
         return (await asyncio.to_thread(normalize_targets, body, self._context.ensemble, 0)).user_ids
 
     def _normalize_user_id(self, user_id: str | int, verbatim_ids: bool | None) -> str:
-        return normalize_json_ids([user_id], self._context.ensemble.user_id_type, "user_id", bool(verbatim_ids))[0]
+        return normalize_user_ids([user_id], self._context.ensemble, "user_id", bool(verbatim_ids))[0]
 
     async def _check_damaged_spellings(self, user_ids: list[str]) -> None:
         if await find_damaged_ids(user_ids, self._context, self._previews):
