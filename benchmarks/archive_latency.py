@@ -1,7 +1,7 @@
-"""Measure what a ledger archive in a directory adds to the acknowledgment of an individual erasure.
+"""Measure what a ledger archive in a shared directory adds to the acknowledgment of an individual erasure.
 
-Two clusters run side by side, one without an archive, and get the same erasures alternately, so that both see the same
-background load.
+Two clusters run side by side, one with its archive on the local disk, and get the same erasures alternately, so that
+both see the same background load.
 """
 
 import argparse
@@ -24,7 +24,7 @@ def measure_acknowledgments(directory: Path, archive_directory: Path, erasure_co
     records = [{"user_id": f"u{index}", "text": f"word{index % 97}", "label": index % 2} for index in range(USER_COUNT)]
     with ExitStack() as stack:
         clients = {}
-        for name, location in {"without_archive": "none", "with_archive": archive_directory}.items():
+        for name, location in {"local": directory / "archive", "shared": archive_directory}.items():
             config_text = f'model.name = "logistic"\n[cluster]\nledger_archive = "{location}"\n'
             cluster = TemporaryCluster(directory / name, config_text, metadata="etcd")
             clients[name] = stack.enter_context(stack.enter_context(cluster).create_client())
@@ -43,10 +43,10 @@ def measure_acknowledgments(directory: Path, archive_directory: Path, erasure_co
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--erasure-count", type=int, default=100)
-    parser.add_argument("--archive-directory", type=Path, help="by default, on the disk of the clusters")
+    parser.add_argument("--archive-directory", type=Path, required=True)
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory:
-        archive_directory = (arguments.archive_directory or Path(directory, "archive")).absolute()
+        archive_directory = arguments.archive_directory.absolute()
         durations = measure_acknowledgments(Path(directory), archive_directory, arguments.erasure_count)
     summary = {
         name: {f"p{rank}_ms": round(float(np.percentile(seconds, rank)) * 1000, 1) for rank in (10, 50, 90)}

@@ -1,7 +1,8 @@
 """Give a cluster years of individual erasures, then time its start, its first requests and the rebuild of a ledger.
 
 The history is written straight into the ledgers, one entry for each erasure. Only the last year has the records of
-finished erasures, and the cluster has no ledger archive. Ten years take about 18 GB. Compare with `--days 30`.
+finished erasures, and the leader back-fills the ledger archive. Ten years take about 18 GB without the archive.
+Compare with `--days 30`.
 """
 
 import argparse
@@ -43,7 +44,7 @@ from expunge.storage.metadata.backends import open_metadata_store
 from expunge.storage.metadata.commit_log import CommitLog, read_position
 from expunge.transport.rpc import RpcPool
 
-CONFIG_TEXT = 'model.name = "logistic"\n[training]\nslots_per_node = 1\n[cluster]\nledger_archive = "none"'
+CONFIG_TEXT = 'model.name = "logistic"\n[training]\nslots_per_node = 1'
 SECONDS_PER_DAY = 86_400
 FINISHED_RECORD_DAYS = 365
 TIMEOUT_SECONDS = 1800

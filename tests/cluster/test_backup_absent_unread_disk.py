@@ -5,20 +5,21 @@ import signal
 
 from tests.support.commands import run_expunge
 from tests.support.disks import create_canary
-from tests.support.restores import NO_ARCHIVE_CONFIG, RECORDS
+from tests.support.restores import RECORDS, delete_archive
 from tests.support.system import create_config
 from tests.support.waiting import WAIT_SECONDS, wait_until
 from tests.system.test_ledger_archive_recovery import list_problem_codes
 
 
 def test_backup_fails_while_a_disk_with_known_unread_records_is_absent(start_cluster, tmp_path):
-    cluster = start_cluster(create_config(extra=NO_ARCHIVE_CONFIG), node_count=3)
+    cluster = start_cluster(create_config(), node_count=3)
     with cluster.create_client() as client:
         client.ingest(RECORDS)
         client.wait_until_settled(WAIT_SECONDS)
     cluster.stop()
     for name in ("node-0", "node-1", "node-2/ledger", "metadata"):
         shutil.rmtree(cluster.data_directory / name)
+    delete_archive(cluster)
     cluster.start()
     wait_until(lambda: "unread_data" in list_problem_codes(cluster))
     with cluster.create_client() as client:

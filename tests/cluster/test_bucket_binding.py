@@ -74,7 +74,7 @@ def write_node_config(mock_s3, nodes, tmp_path):
 
     def write_config(names):
         entries = ", ".join(f'{{name = "{name}", base_port = {nodes[name].base_port}}}' for name in names)
-        table = f'[cluster]\nnodes = [{entries}]\nsecrets_file = "secrets.json"\n'
+        table = f'[cluster]\nnodes = [{entries}]\nsecrets_file = "secrets.json"\nledger_archive = "archive"\n'
         (tmp_path / "nodes.toml").write_text(format_s3_config(mock_s3.config).replace("[cluster]\n", table))
         return tmp_path / "nodes.toml"
 

@@ -21,7 +21,7 @@ from expunge.cluster.validation import check_machine
 from expunge.config import Quorum
 from expunge.errors import InvalidInputError
 
-NODES = 'nodes = [{name = "a", host = "127.0.0.1"}, {name = "b", host = "127.0.0.2"}]\nsecrets_file = "secrets.json"\n'
+NODES = 'nodes = [{name = "a", host = "127.0.0.1"}, {name = "b", host = "127.0.0.2"}]\nsecrets_file = "secrets.json"\nledger_archive = "archive"\n'
 
 
 @pytest.fixture
@@ -218,7 +218,9 @@ def test_two_listed_nodes_can_grow_unless_they_founded_the_cluster(
 ):
     def resolve_deployment(names):
         nodes = ", ".join(f'{{name = "{name}", host = "127.0.0.{ord(name)}"}}' for name in names)
-        config_path = write_config(f'[cluster]\nmetadata = "etcd"\nnodes = [{nodes}]\nsecrets_file = "secrets.json"')
+        config_path = write_config(
+            f'[cluster]\nnodes = [{nodes}]\nsecrets_file = "secrets.json"\nledger_archive = "archive"'
+        )
         return resolve_node_deployment(tmp_path / "data", config_path, "a")
 
     write_secrets(tmp_path / "secrets.json", generate_secrets())

@@ -15,10 +15,10 @@ from expunge.storage.objects.protocol import DiskDescription
 from tests.cluster.test_restore import CRASHING_COMMAND
 from tests.support.commands import get_json_output
 from tests.support.restores import (
-    NO_ARCHIVE_CONFIG,
     OBJECT_PATTERN,
     RECORDS,
     check_cluster,
+    get_archive_directory,
     run_backup,
     run_nodes,
     start_with_backup,
@@ -39,7 +39,7 @@ def list_objects(cluster, epoch):
 
 
 def test_new_directory_founds_no_cluster_until_its_restore_has_finished(start_cluster, tmp_path):
-    cluster = start_with_backup(start_cluster, tmp_path / "first-backup", NO_ARCHIVE_CONFIG, node_count=1)
+    cluster = start_with_backup(start_cluster, tmp_path / "first-backup", node_count=1)
     with cluster.create_client() as client:
         client.erase(["u0"], wait="purged")
     run_backup(cluster, tmp_path / "backup")
@@ -47,7 +47,9 @@ def test_new_directory_founds_no_cluster_until_its_restore_has_finished(start_cl
     for path in cluster.data_directory.iterdir():
         if path.name != "secrets.json":
             shutil.rmtree(path) if path.is_dir() else path.unlink()
-    arguments = ["restore", "--backup", tmp_path / "backup", "--allow-lost-ledger", "--nodes", 1]
+    get_archive_directory(cluster).mkdir()
+    arguments = ["restore", "--backup", tmp_path / "backup", "--allow-lost-ledger", "--skip-archive-check"]
+    arguments += ["--nodes", 1]
     arguments += ["--data-directory", cluster.data_directory, "--base-port", cluster.base_port]
 
     interrupt_restore("expunge.cluster.backup.directory:Backup._verify_references", arguments)

@@ -19,7 +19,7 @@ def select_nodes(names):
 
 @pytest.fixture
 def replace_members(monkeypatch):
-    async def run_replacement(quorum, listed_names, running_names, etcd_term=0, accepted_loss="all_nodes", **settings):
+    async def run_replacement(quorum, listed_names, running_names, etcd_term=0, accepts_loss=True, **settings):
         """Return the generation and the members that the running nodes have afterwards."""
         records = dict.fromkeys(select_nodes(running_names), quorum)
 
@@ -32,7 +32,7 @@ def replace_members(monkeypatch):
 
         monkeypatch.setattr(member_replacement, "call_available_nodes", call_nodes)
         cluster = ClusterConfig(nodes=select_nodes(listed_names), metadata="etcd", **settings)
-        result = await member_replacement.replace_lost_members(None, cluster, quorum, accepted_loss, AsyncMock())
+        result = await member_replacement.replace_lost_members(None, cluster, quorum, accepts_loss, AsyncMock())
         assert set(records.values()) == {result}
         return result.generation, "".join(node.name for node in result.list_nodes())
 
@@ -44,7 +44,7 @@ def replace_members(monkeypatch):
     [
         ("cde", "cde", {}, (5, "cde")),
         ("def", "def", {}, (5, "def")),
-        ("bcd", "bcd", {"accepted_loss": "one_node"}, (5, "bcd")),
+        ("bcd", "bcd", {"accepts_loss": False}, (5, "bcd")),
         ("cde", "cde", {"etcd_endpoints": ("http://127.0.0.1:1",)}, (5, "cde")),
         ("bcd", "bcd", {"etcd_endpoints": ("http://127.0.0.1:1",)}, (4, "abc")),
         ("bcd", "bcd", {"etcd_term": 2}, (4, "abc")),
@@ -64,15 +64,13 @@ async def test_addition_of_a_lost_node_is_reverted(replace_members):
 
 
 @pytest.mark.parametrize(
-    ("listed_names", "running_names", "accepted_loss", "message"),
+    ("listed_names", "running_names", "accepts_loss", "message"),
     [
-        ("cde", "cde", "none", "--allow-lost-ledger"),
-        ("cde", "cde", "one_node", "--allow-lost-ledger"),
-        ("bcd", "bcd", "none", "--allow-two-ledgers"),
-        ("cde", "cd", "all_nodes", r"on \['e'\]"),
-        ("cd", "cd", "all_nodes", "at least 3"),
+        ("cde", "cde", False, "--allow-lost-ledger"),
+        ("cde", "cd", True, r"on \['e'\]"),
+        ("cd", "cd", True, "at least 3"),
     ],
 )
-async def test_replacement_is_refused(replace_members, listed_names, running_names, accepted_loss, message):
+async def test_replacement_is_refused(replace_members, listed_names, running_names, accepts_loss, message):
     with pytest.raises(InvalidInputError, match=message):
-        await replace_members(Quorum(4, select_nodes("abc")), listed_names, running_names, 0, accepted_loss)
+        await replace_members(Quorum(4, select_nodes("abc")), listed_names, running_names, 0, accepts_loss)

@@ -50,7 +50,7 @@ def start_synchronizer(directory, name, moved_names="", node_names="abcd", is_mo
     )
     (config_path := directory / "config.toml").write_text(
         f'[cluster]\nnodes = [{nodes}]\nsecrets_file = "secrets.json"\nmetadata = "etcd"\n'
-        'etcd_endpoints = ["http://127.0.0.1:2379"]'
+        'etcd_endpoints = ["http://127.0.0.1:2379"]\nledger_archive = "archive"'
     )
     if is_new := not (directory / "secrets.json").exists():
         write_secrets(directory / "secrets.json", generate_secrets())

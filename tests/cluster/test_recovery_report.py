@@ -18,9 +18,9 @@ from tests.support.disks import (
 )
 from tests.support.ensembles import build_ensemble, check_ensembles
 from tests.support.restores import (
-    NO_ARCHIVE_CONFIG,
     RECORDS,
     check_cluster,
+    delete_archive,
     run_backup,
     run_nodes,
     run_restore,
@@ -152,19 +152,20 @@ def test_rollback_is_a_health_problem_only_if_it_loses_changes(start_cluster, tm
 
 
 def test_repeated_restore_reports_a_lost_erasure_until_it_is_sent_again(start_cluster, tmp_path):
-    cluster = start_with_backup(start_cluster, tmp_path / "backup", NO_ARCHIVE_CONFIG, node_count=1)
+    cluster = start_with_backup(start_cluster, tmp_path / "backup", node_count=1)
     # With this model, the wave stays queued.
-    cluster.config_text = create_config(min_slice_seconds=600, extra=NO_ARCHIVE_CONFIG)
+    cluster.config_text = create_config(min_slice_seconds=600)
     cluster.start()
     user_ids = [f"u{index}" for index in range(40)]
     with cluster.create_client() as client:
         erasure = client.erase(user_ids, wait="queued")
     kill_cluster(cluster)
     shutil.rmtree(cluster.data_directory / "node-0" / "ledger")
+    delete_archive(cluster)
     for _ in range(2):
         assert restore_from_disks(cluster, "--allow-lost-ledger")["lost_erasure_ids"] == [erasure.id]
 
-    cluster.config_text = create_config(extra=NO_ARCHIVE_CONFIG)
+    cluster.config_text = create_config()
     cluster.start()
     with cluster.create_client() as client:
         assert "recovery_unaccepted" not in list_problem_codes(client)
@@ -174,7 +175,7 @@ def test_repeated_restore_reports_a_lost_erasure_until_it_is_sent_again(start_cl
 
 
 def test_restore_that_is_killed_before_its_report_leaves_a_health_problem(start_cluster, tmp_path):
-    cluster = start_with_backup(start_cluster, tmp_path / "backup", NO_ARCHIVE_CONFIG, node_count=1)
+    cluster = start_with_backup(start_cluster, tmp_path / "backup", node_count=1)
     cluster.stop()
     shutil.rmtree(cluster.data_directory / "node-0" / "objects")
     arguments = ["restore", "--backup", tmp_path / "backup", "--data-directory", cluster.data_directory]
@@ -254,7 +255,7 @@ def test_backup_is_restored_after_its_archive_was_moved_and_deleted(start_cluste
 
 
 def test_backup_shows_a_rollback_that_an_earlier_restore_could_not_see(start_cluster, tmp_path):
-    cluster = start_cluster(create_config(extra=NO_ARCHIVE_CONFIG), node_count=1)
+    cluster = start_cluster(create_config(), node_count=1)
     with cluster.create_client() as client:
         client.ingest(RECORDS)
     take_snapshot(cluster, tmp_path / "snapshot")

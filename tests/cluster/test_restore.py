@@ -25,11 +25,12 @@ from tests.support.disks import (
     wait_until_flushed,
 )
 from tests.support.restores import (
-    NO_ARCHIVE_CONFIG,
     OBJECT_PATTERN,
     RECORDS,
     TEXTS,
     check_cluster,
+    delete_archive,
+    get_archive_directory,
     run_backup,
     run_nodes,
     run_restore,
@@ -209,7 +210,7 @@ def test_interrupted_restore_serves_nothing_and_can_be_repeated(start_cluster, m
 
 def test_refused_restore_changes_nothing(start_cluster, tmp_path):
     backup, damaged = tmp_path / "backup", tmp_path / "damaged"
-    cluster = start_with_backup(start_cluster, backup, NO_ARCHIVE_CONFIG)
+    cluster = start_with_backup(start_cluster, backup)
     cluster.stop()
     ledger_directories = sorted(cluster.data_directory.glob("node-*/ledger"))
     for index, directory in enumerate(ledger_directories):
@@ -250,16 +251,21 @@ def test_refused_restore_changes_nothing(start_cluster, tmp_path):
     other.stop()
     assert "another specification" in run_restore(other, backup, expected_status=1)["error"]
 
+    get_archive_directory(cluster).rename(tmp_path / "archive")
+    get_archive_directory(cluster).mkdir()
+    assert "cannot read the ledger archive" in run_restore(cluster, backup, expected_status=1)["error"]
     for index, directory in enumerate(ledger_directories):
         shutil.copytree(directory, tmp_path / f"ledger-{index}")
         replace_directory(directory, tmp_path / f"old-ledger-{index}")
-    assert "lost or rolled back" in run_restore(cluster, backup, expected_status=1)["error"]
+    assert "lost or rolled back" in run_restore(cluster, backup, "--skip-archive-check", expected_status=1)["error"]
     for sequence in (1, 2):
         for index, directory in enumerate(ledger_directories):
             replace_directory(directory, tmp_path / f"ledger-{index}")
             with contextlib.closing(sqlite3.connect(directory / "ledger.sqlite")) as connection, connection:
                 connection.execute("DELETE FROM items WHERE key LIKE ?", (f"entry/{sequence:020d}/%",))
-        assert f"gap: the entry with sequence {sequence}" in run_restore(cluster, backup, expected_status=1)["error"]
+        error = run_restore(cluster, backup, "--skip-archive-check", expected_status=1)["error"]
+        assert f"gap: the entry with sequence {sequence}" in error
+    replace_directory(get_archive_directory(cluster), tmp_path / "archive")
     for index, directory in enumerate(ledger_directories):
         replace_directory(directory, tmp_path / f"ledger-{index}")
 
@@ -270,7 +276,7 @@ def test_refused_restore_changes_nothing(start_cluster, tmp_path):
 
 
 @pytest.mark.parametrize("state", ["acknowledged", "purged"])
-def test_lost_node_needs_a_flag_and_lost_etcd_majority_is_replaced(start_cluster, tmp_path, state):
+def test_lost_node_needs_no_flag_and_lost_etcd_majority_is_replaced(start_cluster, tmp_path, state):
     cluster = start_with_backup(start_cluster, tmp_path / "backup", metadata="etcd")
     frozen_pids = cluster.signal_processes(signal.SIGSTOP, role="trainer") if state == "acknowledged" else []
     with cluster.create_client() as client:
@@ -281,8 +287,7 @@ def test_lost_node_needs_a_flag_and_lost_etcd_majority_is_replaced(start_cluster
     cluster.stop()
     shutil.rmtree(cluster.data_directory / "node-0")
     shutil.rmtree(cluster.data_directory / "node-1" / "etcd")
-    assert "--allow-two-ledgers" in run_restore(cluster, tmp_path / "backup", expected_status=1)["error"]
-    run_restore(cluster, tmp_path / "backup", "--allow-two-ledgers")
+    run_restore(cluster, tmp_path / "backup")
     cluster.start()
     with cluster.create_client() as client:
         declare_disks_destroyed(client)
@@ -291,20 +296,23 @@ def test_lost_node_needs_a_flag_and_lost_etcd_majority_is_replaced(start_cluster
 
 
 def test_lost_ledger_is_refused_unless_the_one_in_the_backup_is_accepted(start_cluster, tmp_path):
-    cluster = start_with_backup(start_cluster, tmp_path / "first-backup", NO_ARCHIVE_CONFIG)
+    cluster = start_with_backup(start_cluster, tmp_path / "first-backup")
     with cluster.create_client() as client:
         erasure = client.erase(["u0"], wait="purged")
     run_backup(cluster, tmp_path / "backup")
     cluster.stop()
     for directory in [*cluster.data_directory.glob("node-*"), cluster.data_directory / "metadata"]:
         shutil.rmtree(directory)
-    for flags in ([], ["--allow-two-ledgers"]):
+    delete_archive(cluster)
+    for flags in ([], ["--skip-archive-check"]):
         assert "--allow-lost-ledger" in run_restore(cluster, tmp_path / "backup", *flags, expected_status=1)["error"]
     # A start creates new, empty ledgers.
     cluster.start()
     cluster.stop()
-    assert "--allow-lost-ledger" in run_restore(cluster, tmp_path / "first-backup", expected_status=1)["error"]
-    assert run_restore(cluster, tmp_path / "backup", "--allow-lost-ledger")["epoch"] == SKIPPED_EPOCH_COUNT + 1
+    error = run_restore(cluster, tmp_path / "first-backup", "--skip-archive-check", expected_status=1)["error"]
+    assert "--allow-lost-ledger" in error
+    result = run_restore(cluster, tmp_path / "backup", "--allow-lost-ledger", "--skip-archive-check")
+    assert result["epoch"] == SKIPPED_EPOCH_COUNT + 1
     cluster.start()
     with cluster.create_client() as client:
         assert client.get_erasure(erasure.id).info == erasure.info
@@ -326,9 +334,6 @@ def test_cluster_on_several_machines_is_restored(tmp_path, has_own_etcd):
             erasure = client.erase(["u0"])
             assert "running" in get_json_output(*command, expected_status=1)["error"]
         with run_nodes(tmp_path, names[has_own_etcd:], "--restore"):
-            if has_own_etcd:
-                assert "--allow-two-ledgers" in get_json_output(*command, expected_status=1)["error"]
-                command.append("--allow-two-ledgers")
             get_json_output(*command)
         with run_nodes(tmp_path, names) as client:
             check_cluster(client, RECORDS, ["u0"])

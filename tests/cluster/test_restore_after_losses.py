@@ -21,9 +21,11 @@ from tests.support.disks import (
     replace_directory,
 )
 from tests.support.restores import (
-    NO_ARCHIVE_CONFIG,
     RECORDS,
     check_cluster,
+    delete_archive,
+    delete_ledger_items,
+    get_archive_directory,
     run_backup,
     run_nodes,
     run_restore,
@@ -45,12 +47,6 @@ def kill_cluster(cluster):
     cluster.signal_processes(signal.SIGKILL)
     cluster.supervisor.kill()
     cluster.stop()
-
-
-def delete_ledger_items(cluster, key_pattern):
-    for path in cluster.data_directory.glob("node-*/ledger/ledger.sqlite"):
-        with contextlib.closing(sqlite3.connect(path)) as connection, connection:
-            connection.execute("DELETE FROM items WHERE key LIKE ?", (key_pattern,))
 
 
 def test_lost_metadata_is_rebuilt_from_the_disks(start_cluster):
@@ -141,7 +137,7 @@ def test_disk_that_was_absent_keeps_its_records_until_a_restore_merges_them(tmp_
             read_count = len(records) - pq.read_metadata(path).num_rows
             path.unlink()
         with run_nodes(tmp_path, names[:2], "--restore"):
-            result = get_json_output(*command, "--allow-two-ledgers")
+            result = get_json_output(*command)
         assert (result["record_count"], result["unread_nodes"], len(result["missing_keys"])) == (read_count, ["c"], 1)
         with run_nodes(tmp_path, names) as client:
             erasure = client.erase(["u0"], wait="retrained")
@@ -156,27 +152,23 @@ def test_disk_that_was_absent_keeps_its_records_until_a_restore_merges_them(tmp_
 
 
 def test_fork_of_the_ledger_is_merged_with_the_archive(start_cluster, tmp_path):
-    cluster = start_with_backup(start_cluster, tmp_path / "backup", NO_ARCHIVE_CONFIG, node_count=1)
+    cluster = start_with_backup(start_cluster, tmp_path / "backup", node_count=1)
     cluster.stop()
-    for name in ("node-0", "metadata"):
-        shutil.copytree(cluster.data_directory / name, tmp_path / name)
-    cluster.config_text = create_config()
+    shutil.copytree(cluster.data_directory, tmp_path / "snapshot")
     cluster.start()
     with cluster.create_client() as client:
         first = client.erase(["u0"], wait="purged")
     cluster.stop()
-    for name in ("node-0", "metadata"):
-        replace_directory(cluster.data_directory / name, tmp_path / name)
-    # A start requires the recorded archive even if it is disabled, so the fork needs disks from before the archive.
-    cluster.config_text = create_config(extra=NO_ARCHIVE_CONFIG)
+    # The fork needs a rollback that includes the archive, whose later state then returns.
+    get_archive_directory(cluster).rename(tmp_path / "archive")
+    replace_directory(cluster.data_directory, tmp_path / "snapshot")
     cluster.start()
     with cluster.create_client() as client:
         second = client.erase(["u1"], wait="purged")
     cluster.stop()
 
-    cluster.config_text = create_config()
-    (tmp_path / "config.toml").write_text(cluster.config_text)
-    result = restore_from_disks(cluster, "--config", tmp_path / "config.toml")
+    replace_directory(get_archive_directory(cluster), tmp_path / "archive")
+    result = restore_from_disks(cluster)
     assert (result["renumbered_erasure_count"], result["lost_erasure_ids"]) == (1, [])
     cluster.start()
     with cluster.create_client() as client:
@@ -189,20 +181,20 @@ def test_fork_of_the_ledger_is_merged_with_the_archive(start_cluster, tmp_path):
 
 
 def test_erasure_after_a_gap_in_the_ledger_survives_and_the_lost_one_can_be_repeated(start_cluster, tmp_path):
-    cluster = start_with_backup(start_cluster, tmp_path / "backup", NO_ARCHIVE_CONFIG, node_count=1)
+    cluster = start_with_backup(start_cluster, tmp_path / "backup", node_count=1)
     with cluster.create_client() as client:
         lost, later = (client.erase([user_id], wait="purged") for user_id in ("u0", "u1"))
     kill_cluster(cluster)
     delete_ledger_items(cluster, f"entry/{1:020d}/%")
-    assert "gap" in run_restore(cluster, tmp_path / "backup", expected_status=1)["error"]
-    result = run_restore(cluster, tmp_path / "backup", "--allow-lost-ledger")
+    delete_archive(cluster)
+    assert "gap" in run_restore(cluster, tmp_path / "backup", "--skip-archive-check", expected_status=1)["error"]
+    result = run_restore(cluster, tmp_path / "backup", "--allow-lost-ledger", "--skip-archive-check")
     assert (result["lost_erasure_ids"], result["renumbered_erasure_count"]) == ([lost.id], 1)
-    cluster.start()
+    cluster.start("--skip-archive-check")
     with cluster.create_client() as client:
         first_served_version = client.predict(["word1"]).version
         check_cluster(client, RECORDS, ["u1"])
-        # Without an archive, the first leader skips from the restore's version to one that depends on the date.
-        assert result["version"] <= client.get_erasure(later.id).first_clean_version <= first_served_version
+        assert result["version"] == client.get_erasure(later.id).first_clean_version <= first_served_version
         repeated = client.erase(["u0"], wait="purged")
         assert repeated.first_clean_version > first_served_version
     # The entry after the gap stays in the ledger, and hinders no later backup or restore.
@@ -216,16 +208,18 @@ def test_erasure_after_a_gap_in_the_ledger_survives_and_the_lost_one_can_be_repe
 
 
 def test_locked_metadata_is_not_replaced_and_corrupt_metadata_is_renamed(start_cluster, tmp_path):
-    cluster = start_with_backup(start_cluster, tmp_path / "backup", NO_ARCHIVE_CONFIG, node_count=1)
+    cluster = start_with_backup(start_cluster, tmp_path / "backup", node_count=1)
     cluster.stop()
     ledger_directory = cluster.data_directory / "node-0" / "ledger"
     shutil.copytree(ledger_directory, tmp_path / "old-ledger")
+    shutil.copytree(get_archive_directory(cluster), tmp_path / "old-archive")
     cluster.start()
     with cluster.create_client() as client:
         client.erase(["u0"], wait="purged")
     cluster.stop()
     shutil.copytree(ledger_directory, tmp_path / "ledger")
     replace_directory(ledger_directory, tmp_path / "old-ledger")
+    replace_directory(get_archive_directory(cluster), tmp_path / "old-archive")
     # Without the manifests, only the metadata shows that the ledger is old.
     shutil.rmtree(cluster.data_directory / "node-0" / "objects")
     path = cluster.data_directory / "metadata" / "metadata.sqlite3"

@@ -1,4 +1,4 @@
-"""Without a ledger archive, a backup of a history that a rollback lost can have the higher catalog revision."""
+"""If a rollback includes the ledger archive, a backup of the lost history can have the higher catalog revision."""
 
 import shutil
 
@@ -10,7 +10,7 @@ from tests.support.waiting import WAIT_SECONDS
 
 
 def test_backup_of_a_lost_history_does_not_promote_a_deleted_ensemble(start_cluster, tmp_path):
-    cluster = start_cluster(create_config(extra='[cluster]\nledger_archive = "none"\n'), node_count=1)
+    cluster = start_cluster(create_config(), node_count=1)
     arguments = ("--data-directory", cluster.data_directory)
     with cluster.create_client() as client:
         client.ingest(create_records(48))

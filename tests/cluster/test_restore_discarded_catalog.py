@@ -8,7 +8,7 @@ from tests.cluster.test_restore_after_losses import restore_from_disks
 from tests.support.disks import create_canary
 from tests.support.ensembles import check_ensembles
 from tests.support.garage import format_s3_config
-from tests.support.restores import NO_ARCHIVE_CONFIG, RECORDS
+from tests.support.restores import RECORDS, delete_archive
 from tests.support.system import create_config
 from tests.support.waiting import WAIT_SECONDS, wait_until
 from tests.system.test_ledger_archive_recovery import list_problem_codes
@@ -17,7 +17,7 @@ from tests.system.test_partial_rollbacks import replace_ensemble
 
 @pytest.mark.parametrize("promoted_name", ["default", "own"])
 def test_discard_unread_without_metadata_keeps_the_promotion(start_cluster, promoted_name):
-    cluster = start_cluster(create_config(extra=NO_ARCHIVE_CONFIG), node_count=3)
+    cluster = start_cluster(create_config(), node_count=3)
     with cluster.create_client() as client:
         client.ingest(RECORDS)
         replace_ensemble(client, "default", "lost")
@@ -26,6 +26,7 @@ def test_discard_unread_without_metadata_keeps_the_promotion(start_cluster, prom
     cluster.stop()
     for name in ("node-0", "node-1", "node-2/ledger", "metadata"):
         shutil.rmtree(cluster.data_directory / name)
+    delete_archive(cluster)
     cluster.start()
     wait_until(lambda: "unread_data" in list_problem_codes(cluster))
     with cluster.create_client() as client:
@@ -40,7 +41,7 @@ def test_discard_unread_without_metadata_keeps_the_promotion(start_cluster, prom
 
 
 def test_discard_unread_ignores_every_catalog_of_the_lost_history_in_the_bucket(start_cluster, mock_s3):
-    settings = NO_ARCHIVE_CONFIG + format_s3_config(mock_s3.config).removeprefix("[cluster]\n")
+    settings = format_s3_config(mock_s3.config)
     cluster, new_record = start_cluster(create_config(extra=settings), node_count=1), create_canary("new")
     with cluster.create_client() as client:
         client.ingest(RECORDS)
@@ -50,6 +51,7 @@ def test_discard_unread_ignores_every_catalog_of_the_lost_history_in_the_bucket(
     cluster.stop()
     for name in ("node-0", "metadata"):
         shutil.rmtree(cluster.data_directory / name)
+    delete_archive(cluster)
     cluster.start()
     wait_until(lambda: "unread_data" in list_problem_codes(cluster))
     with cluster.create_client() as client:

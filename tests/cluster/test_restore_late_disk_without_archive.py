@@ -1,4 +1,4 @@
-"""Without a ledger archive, a rollback starts no new epoch, so the revisions of both histories overlap."""
+"""A rollback that includes the ledger archive starts no new epoch, so the revisions of both histories overlap."""
 
 import shutil
 
@@ -11,7 +11,7 @@ from tests.support.waiting import WAIT_SECONDS
 
 
 def test_merge_of_a_late_disk_keeps_the_promotion_without_an_archive(start_cluster, tmp_path):
-    cluster = start_cluster(create_config(extra='[cluster]\nledger_archive = "none"\n'), node_count=3)
+    cluster = start_cluster(create_config(), node_count=3)
     with cluster.create_client() as client:
         client.ingest(RECORDS)
         build_ensemble(client, "second")

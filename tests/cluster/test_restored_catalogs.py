@@ -3,7 +3,7 @@
 from tests.cluster.test_recovery_report import roll_back_disks, take_snapshot
 from tests.support.disks import create_canary, find_canary
 from tests.support.ensembles import build_ensemble
-from tests.support.restores import NO_ARCHIVE_CONFIG, run_backup, run_restore
+from tests.support.restores import run_backup, run_restore
 from tests.support.system import create_config
 from tests.support.waiting import WAIT_SECONDS, wait_until
 
@@ -22,7 +22,7 @@ def replace_ensemble(cluster, client, old_name, new_name, shard_count):
 
 
 def test_backup_directly_after_a_restore_has_the_records_of_an_undeleted_ensemble(start_cluster, tmp_path):
-    cluster = start_cluster(create_config(extra=NO_ARCHIVE_CONFIG), node_count=1)
+    cluster = start_cluster(create_config(), node_count=1)
     take_snapshot(cluster, tmp_path / "snapshot")
     with cluster.create_client() as client:
         client.ingest(create_canaries("early", 30))
@@ -41,7 +41,7 @@ def test_backup_directly_after_a_restore_has_the_records_of_an_undeleted_ensembl
 
 
 def test_backup_is_merged_with_an_ensemble_that_was_created_after_a_rollback(start_cluster, tmp_path):
-    cluster = start_cluster(create_config(extra=NO_ARCHIVE_CONFIG), node_count=1)
+    cluster = start_cluster(create_config(), node_count=1)
     take_snapshot(cluster, tmp_path / "snapshot")
     with cluster.create_client() as client:
         client.ingest(create_canaries("early", 30))

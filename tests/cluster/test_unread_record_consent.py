@@ -10,7 +10,7 @@ from tests.support.commands import run_expunge
 from tests.support.disks import create_canary, find_canary, replace_directory
 from tests.support.ensembles import check_ensembles
 from tests.support.garage import format_s3_config
-from tests.support.restores import NO_ARCHIVE_CONFIG
+from tests.support.restores import delete_archive
 from tests.support.system import create_config
 from tests.support.waiting import WAIT_SECONDS, wait_until
 from tests.system.test_ledger_archive_recovery import list_problem_codes
@@ -31,9 +31,7 @@ def test_discard_unread_does_not_merge_the_unread_records(start_cluster, tmp_pat
 def test_discard_unread_keeps_only_the_records_of_the_cluster(
     start_cluster, tmp_path, request, has_metadata, has_bucket
 ):
-    settings = NO_ARCHIVE_CONFIG
-    if has_bucket:
-        settings += format_s3_config(request.getfixturevalue("mock_s3").config).removeprefix("[cluster]\n")
+    settings = format_s3_config(request.getfixturevalue("mock_s3").config) if has_bucket else ""
     cluster = start_cluster(create_config(extra=settings), node_count=1)
     node_directory, new_record = cluster.data_directory / "node-0", create_canary("new")
     with cluster.create_client() as client:
@@ -44,6 +42,7 @@ def test_discard_unread_keeps_only_the_records_of_the_cluster(
     (node_directory / "objects").rename(tmp_path / "objects")
     for name in ("node-0", "metadata"):
         shutil.rmtree(cluster.data_directory / name)
+    delete_archive(cluster)
     shutil.copytree(tmp_path / "objects", node_directory / "objects")
     cluster.start()
     wait_until(lambda: "unread_data" in list_problem_codes(cluster))

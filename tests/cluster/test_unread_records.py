@@ -9,7 +9,7 @@ from tests.cluster.test_restored_catalogs import create_canaries
 from tests.support.commands import get_json_output
 from tests.support.disks import create_canary, find_canary
 from tests.support.ensembles import build_ensemble, check_ensembles
-from tests.support.restores import NO_ARCHIVE_CONFIG, RECORDS
+from tests.support.restores import RECORDS, delete_archive
 from tests.support.system import create_config
 from tests.support.waiting import WAIT_SECONDS, wait_until
 from tests.system.test_ledger_archive_recovery import list_problem_codes
@@ -17,7 +17,7 @@ from tests.system.test_partial_rollbacks import replace_ensemble
 
 
 def start_on_unread_records(start_cluster, tmp_path):
-    cluster = start_cluster(create_config(extra=NO_ARCHIVE_CONFIG), node_count=1)
+    cluster = start_cluster(create_config(), node_count=1)
     objects_directory = cluster.data_directory / "node-0" / "objects"
     with cluster.create_client() as client:
         client.ingest(RECORDS)
@@ -26,6 +26,7 @@ def start_on_unread_records(start_cluster, tmp_path):
     objects_directory.rename(tmp_path / "objects")
     for name in ("node-0", "metadata"):
         shutil.rmtree(cluster.data_directory / name)
+    delete_archive(cluster)
     cluster.start()
     with cluster.create_client() as client:
         client.erase(["other"], wait="purged")
@@ -57,7 +58,7 @@ def test_backup_fails_until_the_unread_records_are_merged(start_cluster, tmp_pat
 
 @pytest.mark.parametrize("is_disk_late", [False, True], ids=["deleted beside unread data", "created before the disk"])
 def test_new_ensemble_does_not_reuse_the_id_of_unread_records(start_cluster, tmp_path, is_disk_late):
-    cluster = start_cluster(create_config(extra=NO_ARCHIVE_CONFIG), node_count=1)
+    cluster = start_cluster(create_config(), node_count=1)
     node_directory, new_record = cluster.data_directory / "node-0", create_canary("new")
     with cluster.create_client() as client:
         client.ingest(RECORDS)
@@ -66,6 +67,7 @@ def test_new_ensemble_does_not_reuse_the_id_of_unread_records(start_cluster, tmp
     cluster.stop()
     node_directory.rename(tmp_path / "old-disk")
     shutil.rmtree(cluster.data_directory / "metadata")
+    delete_archive(cluster)
     cluster.start()
     with cluster.create_client() as client:
         client.ingest([new_record])
@@ -93,7 +95,7 @@ def test_new_ensemble_does_not_reuse_the_id_of_unread_records(start_cluster, tmp
 def test_restore_without_the_metadata_keeps_the_unread_records_of_another_ensemble(
     start_cluster, tmp_path, has_specification
 ):
-    cluster = start_cluster(create_config(extra=NO_ARCHIVE_CONFIG), node_count=1)
+    cluster = start_cluster(create_config(), node_count=1)
     node_directory, new_records = cluster.data_directory / "node-0", create_canaries("new", 40)
     with cluster.create_client() as client:
         client.ingest([create_canary("unread")])
@@ -102,6 +104,7 @@ def test_restore_without_the_metadata_keeps_the_unread_records_of_another_ensemb
     cluster.stop()
     node_directory.rename(tmp_path / "old-disk")
     shutil.rmtree(cluster.data_directory / "metadata")
+    delete_archive(cluster)
     cluster.start()
     with cluster.create_client() as client:
         client.ingest(new_records)

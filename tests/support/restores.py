@@ -1,13 +1,17 @@
 """Real clusters to back up and restore."""
 
 import contextlib
+import shutil
 import signal
+import sqlite3
 import subprocess
 
 from expunge import Client
 from expunge.client.description import read_description
+from expunge.cluster.archive_location import TEMPORARY_ARCHIVE_NAME
 from expunge.cluster.ports import reserve_ports
 from expunge.cluster.temporary import EXPUNGE_COMMAND
+from expunge.storage.archive.ledger_archive import ARCHIVE_KEY
 from tests.support.commands import get_json_output
 from tests.support.disks import (
     create_canary,
@@ -24,7 +28,6 @@ from tests.support.waiting import WAIT_SECONDS, wait_until
 
 TEXTS = ["word1 word2 word3"]
 RECORDS = create_records() + [create_canary(f"u{index}") for index in range(6)]
-NO_ARCHIVE_CONFIG = '[cluster]\nledger_archive = "none"\n'
 OBJECT_PATTERN = "node-*/objects/*/*"
 
 
@@ -35,6 +38,29 @@ def start_with_backup(start_cluster, backup_directory, extra_config="", **option
         client.wait_until_settled(WAIT_SECONDS)
     run_backup(cluster, backup_directory)
     return cluster
+
+
+def get_archive_directory(cluster):
+    """The default archive of a test's cluster is in its data directory, so a snapshot of that includes it."""
+    return cluster.data_directory / TEMPORARY_ARCHIVE_NAME
+
+
+def delete_archive(cluster):
+    shutil.rmtree(get_archive_directory(cluster))
+    get_archive_directory(cluster).mkdir()
+
+
+def delete_ledger_items(cluster, key_pattern):
+    for path in cluster.data_directory.glob("node-*/ledger/ledger.sqlite"):
+        with contextlib.closing(sqlite3.connect(path)) as connection, connection:
+            connection.execute("DELETE FROM items WHERE key LIKE ?", (key_pattern,))
+
+
+def convert_to_cluster_without_archive(cluster):
+    """Stop `cluster`, and leave the disks of one that ran without an archive, as releases before 0.8.0 allowed."""
+    cluster.stop()
+    delete_archive(cluster)
+    delete_ledger_items(cluster, ARCHIVE_KEY)
 
 
 def run_backup(cluster, directory):

@@ -162,7 +162,7 @@ def test_rollback_to_before_a_gap_is_refused_and_a_restore_applies_what_is_intac
     delete_erasure_files(archive_directory, erasure)
     replace_directory(cluster.data_directory, tmp_path / "snapshot")
     # Neither the setting nor the override hides an archive that can be read.
-    cluster.config_text = create_archive_config("none")
+    cluster.config_text = create_archive_config(tmp_path / "other-archive")
     cluster.start("--skip-archive-check")
     wait_for_refusal(cluster, "ledger_rolled_back")
     assert "--allow-lost-ledger" in get_refusal_message(cluster)
@@ -210,17 +210,18 @@ def test_snapshot_from_before_a_move_follows_the_pointer(start_cluster, tmp_path
     check_erased_users(cluster, ["u0", "u1", "u2"], version)
 
 
-def test_snapshot_from_before_the_archive_was_disabled_is_refused(start_cluster, tmp_path):
+def test_snapshot_from_before_a_move_to_a_lost_archive_is_refused(start_cluster, tmp_path):
     cluster = start_cluster(create_config(), node_count=1)
     ingest_records(cluster)
     cluster.config_text = create_archive_config(tmp_path / "archive")
     cluster.start()
     purge_user(cluster, "u0")
     take_snapshot(cluster, tmp_path / "snapshot")
-    cluster.config_text = create_archive_config("none")
+    cluster.config_text = create_archive_config(tmp_path / "lost-archive")
     cluster.start()
     purge_user(cluster, "u1")
     cluster.stop()
+    shutil.rmtree(tmp_path / "lost-archive")
     replace_directory(cluster.data_directory, tmp_path / "snapshot")
     cluster.config_text = create_archive_config(tmp_path / "archive")
     cluster.start()

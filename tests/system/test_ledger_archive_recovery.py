@@ -14,11 +14,13 @@ from msgspec.structs import replace
 from expunge import Client
 from expunge.errors import ExpungeError
 from expunge.formats import EPOCH_SHIFT
+from expunge.storage.archive.ledger_archive import ARCHIVE_KEY
 from tests.cluster.test_restore import CRASHING_COMMAND
 from tests.support.commands import get_json_output, run_expunge
 from tests.support.disks import create_canary, find_canary, read_files, replace_directory
 from tests.support.garage import format_s3_config
 from tests.support.machines import NODE_NAMES, MachineCluster
+from tests.support.restores import convert_to_cluster_without_archive, delete_ledger_items
 from tests.support.system import (
     compute_expected_digests,
     create_config,
@@ -102,10 +104,11 @@ def check_erased_users(cluster, user_ids, previous_version=0):
 
 def test_rolled_back_directory_recovers_by_itself_and_a_copy_only_reads_the_archive(start_cluster, tmp_path):
     archive_directory, snapshot_directory = tmp_path / "archive", tmp_path / "cluster-1"
-    cluster = start_cluster(create_archive_config("none"))
+    cluster = start_cluster(create_config())
     ingest_records(cluster)
     first_erasure, _ = purge_user(cluster, "u0")
     # The cluster gets its archive late, and back-fills the first erasure.
+    convert_to_cluster_without_archive(cluster)
     cluster.config_text = create_archive_config(archive_directory)
     cluster.start()
     wait_until_archived(archive_directory, first_erasure)
@@ -138,9 +141,12 @@ def test_rolled_back_directory_recovers_by_itself_and_a_copy_only_reads_the_arch
 
 
 def test_backup_from_before_the_archive_gets_the_erasures_of_the_original_in_a_new_directory(start_cluster, tmp_path):
-    cluster = start_cluster(create_archive_config("none"), node_count=1)
+    cluster = start_cluster(create_config(), node_count=1)
     ingest_records(cluster)
+    purge_user(cluster, "unknown")  # The ledger then has its record of the archive.
+    delete_ledger_items(cluster, ARCHIVE_KEY)
     get_json_output("backup", "--output", tmp_path / "backup", "--data-directory", cluster.data_directory)
+    convert_to_cluster_without_archive(cluster)
     cluster.config_text = create_archive_config(tmp_path / "archive")
     (tmp_path / "copy.toml").write_text(cluster.config_text)
     cluster.start()
@@ -281,7 +287,7 @@ def test_ledger_behind_the_metadata_is_refused_or_repaired_from_the_archive(star
     ledger_directories = list(cluster.data_directory.glob("node-*/ledger"))
     for directory in ledger_directories:
         replace_directory(directory, snapshot_directory / directory.relative_to(cluster.data_directory))
-    cluster.config_text = create_archive_config("none")
+    cluster.config_text = create_archive_config(tmp_path / "other-archive")
     archive_directory.rename(tmp_path / "unmounted")
     cluster.start("--skip-archive-check")
     wait_for_refusal(cluster, "ledger_rolled_back")

@@ -19,8 +19,8 @@ from tests.support.commands import get_json_output
 from tests.support.disks import create_canary, declare_disks_destroyed, find_canary, replace_directory
 from tests.support.ensembles import build_ensemble, check_ensembles
 from tests.support.restores import (
-    NO_ARCHIVE_CONFIG,
     check_cluster,
+    get_archive_directory,
     run_backup,
     run_nodes,
     run_restore,
@@ -101,13 +101,14 @@ def test_disk_that_is_older_than_the_metadata_keeps_a_replaced_ensemble(start_cl
 
 
 @pytest.mark.parametrize(
-    ("extra_config", "expected_code"),
-    [("", "metadata_rolled_back"), (NO_ARCHIVE_CONFIG, "unread_data")],
-    ids=["archive", "no archive"],
+    ("is_archive_old", "expected_code"),
+    [(False, "metadata_rolled_back"), (True, "unread_data")],
+    ids=["current archive", "rolled-back archive"],
 )
-def test_node_that_was_not_rolled_back_keeps_its_later_records(start_cluster, tmp_path, extra_config, expected_code):
-    cluster = start_cluster(create_config(extra=extra_config), node_count=4)
+def test_node_that_was_not_rolled_back_keeps_its_later_records(start_cluster, tmp_path, is_archive_old, expected_code):
+    cluster = start_cluster(create_config(), node_count=4)
     survivor, rolled_back_names = cluster.data_directory / "node-3", [*MEMBER_NAMES, "metadata"]
+    rolled_back_names += [get_archive_directory(cluster).name] * is_archive_old
     ingest_records(cluster)
     pids = cluster.signal_processes(signal.SIGSTOP)
     try:
@@ -118,7 +119,7 @@ def test_node_that_was_not_rolled_back_keeps_its_later_records(start_cluster, tm
         cluster.signal_processes(signal.SIGCONT)
     with cluster.create_client() as client:
         ingest_late_record(client, survivor)
-        if not extra_config:
+        if not is_archive_old:
             client.erase(["u0"], wait="purged")  # The archive is then known to be ahead of the snapshot.
     cluster.stop()
     for name in rolled_back_names:
@@ -262,12 +263,18 @@ def test_invalid_commit_number_is_refused_and_restored(start_cluster, commit_num
 
 
 def test_rollback_of_the_metadata_to_just_before_an_acknowledged_ingest_is_refused(start_cluster, tmp_path):
-    cluster = start_cluster(create_config(extra=NO_ARCHIVE_CONFIG), node_count=1)
+    cluster = start_cluster(create_config(), node_count=1)
     ingest_records(cluster)
+    # The archive is copied first, so that it is not ahead of the metadata.
+    pids = cluster.signal_processes(signal.SIGSTOP, role="controller")
+    wait_until(lambda: all(psutil.Process(pid).status() == psutil.STATUS_STOPPED for pid in pids))
+    shutil.copytree(get_archive_directory(cluster), tmp_path / "archive")
+    cluster.signal_processes(signal.SIGCONT, role="controller")
     copy_metadata(cluster, tmp_path)
     with cluster.create_client() as client:
         client.ingest([LATE_RECORD])
         kill_cluster(cluster)
+    replace_directory(get_archive_directory(cluster), tmp_path / "archive")
     replace_directory(cluster.data_directory / "metadata", tmp_path / "metadata")
     cluster.start()
     check_late_record_is_kept(cluster.data_directory, lambda: list_problem_codes(cluster), "metadata_rolled_back")

@@ -37,7 +37,7 @@ def test_member_that_starts_alone_ignores_a_copy_with_a_higher_generation(nodes)
     nodes.start_nodes("abc", "abcd")
     members = read_quorum(nodes, "a").members
     nodes.stop_nodes("abc")
-    original_keys, nodes.cluster_keys, nodes.client_name = nodes.cluster_keys, 'ledger_archive = "none"\n', "d"
+    original_keys, nodes.cluster_keys, nodes.client_name = nodes.cluster_keys, 'ledger_archive = "other-archive"\n', "d"
     with ExitStack() as resources:
         nodes.ports["f"] = reserve_ports(1, resources)
         nodes.start_nodes("dexf", "dexf")
@@ -59,7 +59,7 @@ def test_empty_member_that_reaches_only_a_copy_waits_for_its_peers(nodes, garage
     members = read_quorum(nodes, "a").members
     nodes.stop_nodes("abc")
     nodes.wipe_nodes("a")
-    original_keys, nodes.cluster_keys = nodes.cluster_keys, 'ledger_archive = "none"\n' + bucket_keys
+    original_keys, nodes.cluster_keys = nodes.cluster_keys, 'ledger_archive = "other-archive"\n' + bucket_keys
     nodes.start_nodes("dex", "dex")
     nodes.cluster_keys = original_keys
     nodes.launch_nodes("a", "abcd")

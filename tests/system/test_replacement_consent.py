@@ -1,24 +1,22 @@
-"""A restore that replaces one lost member of three has read only two of the cluster's ledgers."""
+"""A restore that replaces one lost member of three reads only two ledgers, so it needs the archive."""
 
 from contextlib import ExitStack
 
 import pytest
 
-from tests.support.commands import run_expunge
+from tests.cluster.test_restore_after_losses import restore_from_disks
+from tests.support.commands import get_json_output, run_expunge
 from tests.support.disks import create_canary
+from tests.support.restores import convert_to_cluster_without_archive
+from tests.support.system import create_config
 from tests.support.waiting import wait_until
 from tests.system.test_cluster_identity import NodeSet
 
-OPEN_BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/restore-lost-ledger-directory.md")
 
-
-@pytest.mark.parametrize(
-    ("names", "loses_disk"), [("bcd", True), ("abc", True), pytest.param("abc", False, marks=OPEN_BUG)]
-)
-def test_restore_with_a_replaced_member_needs_allow_two_ledgers(tmp_path, names, loses_disk):
+@pytest.mark.parametrize(("names", "loses_disk"), [("bcd", True), ("abc", True), ("abc", False)])
+def test_restore_with_one_lost_ledger_needs_the_archive(tmp_path, names, loses_disk):
     with ExitStack() as resources:
         nodes = NodeSet(tmp_path, resources)
-        nodes.cluster_keys = 'ledger_archive = "none"\n'
         nodes.start_nodes("abc", "abc")
         with nodes.create_client() as client:
             client.ingest([create_canary("u0")])
@@ -34,7 +32,19 @@ def test_restore_with_a_replaced_member_needs_allow_two_ledgers(tmp_path, names,
             (tmp_path / name / name / "etcd").rename(tmp_path / f"old-etcd-{name}")
         nodes.launch_nodes(names, names, "--restore")
         wait_until(lambda: all(list((tmp_path / name).glob("*/logs/store.log")) for name in names))
-        result = run_expunge("restore", "--config", tmp_path / "c.toml", "--from-disks")
-        assert result.returncode == 1 and "--allow-two-ledgers" in result.stderr, result.stderr
-        result = run_expunge("restore", "--config", tmp_path / "c.toml", "--from-disks", "--allow-two-ledgers")
-        assert result.returncode == 0, result.stderr
+        arguments = ["restore", "--config", tmp_path / "c.toml", "--from-disks"]
+        (tmp_path / "archive").rename(tmp_path / "unmounted")
+        result = run_expunge(*arguments)
+        assert result.returncode == 1 and "--skip-archive-check" in result.stderr, result.stderr
+        (tmp_path / "unmounted").rename(tmp_path / "archive")
+        assert get_json_output(*arguments)["erasure_sequence"] == 1
+
+
+def test_restore_of_a_cluster_that_never_had_an_archive_needs_consent(start_cluster):
+    cluster = start_cluster(create_config(), node_count=1)
+    with cluster.create_client() as client:
+        client.ingest([create_canary("u0")])
+        client.erase(["u1"])
+    convert_to_cluster_without_archive(cluster)
+    assert "--skip-archive-check" in restore_from_disks(cluster, expected_status=1)["error"]
+    assert restore_from_disks(cluster, "--skip-archive-check")["report"]["has_unread_archive"]

@@ -61,9 +61,9 @@ def test_expiry_during_an_outage_of_the_archive_is_not_undone_by_a_rollback(star
         assert client.wait_until_settled(WAIT_SECONDS).retention.pending_shards == 0
 
 
-@pytest.mark.parametrize("has_archive", [True, False])
-def test_unpurged_erasure_keeps_its_times(start_cluster, tmp_path, has_archive):
-    cluster = start_cluster(create_archive_config(tmp_path / "archive" if has_archive else "none"))
+@pytest.mark.parametrize("is_rollback", [True, False])
+def test_unpurged_erasure_keeps_its_times(start_cluster, tmp_path, is_rollback):
+    cluster = start_cluster(create_archive_config(tmp_path / "archive"))
     ingest_records(cluster)
     take_snapshot(cluster, tmp_path / "snapshot")
     with cluster.create_client() as client:
@@ -74,7 +74,7 @@ def test_unpurged_erasure_keeps_its_times(start_cluster, tmp_path, has_archive):
         reported = client.get_erasure(erasure_id).info
         cluster.signal_processes(signal.SIGKILL, "node-2", "store")
     cluster.stop()
-    if has_archive:
+    if is_rollback:
         replace_directory(cluster.data_directory, tmp_path / "snapshot")
         cluster.start()
     else:
@@ -87,11 +87,12 @@ def test_unpurged_erasure_keeps_its_times(start_cluster, tmp_path, has_archive):
         wait_until(lambda: client.get_erasure(erasure_id).state == "purged")
 
 
-def test_second_restore_of_one_backup_without_an_archive_serves_later_versions(start_cluster, tmp_path):
-    cluster = start_cluster(create_archive_config("none"), node_count=1)
+def test_second_restore_of_one_backup_after_a_loss_of_the_archive_serves_later_versions(start_cluster, tmp_path):
+    cluster = start_cluster(create_archive_config(tmp_path / "archive"), node_count=1)
     ingest_records(cluster)
     get_json_output("backup", "--output", tmp_path / "backup", "--data-directory", cluster.data_directory)
     cluster.stop()
+    shutil.rmtree(tmp_path / "archive")
     shutil.copytree(cluster.data_directory, tmp_path / "snapshot")
     last_version = 0
     for user_id in ("u1", "u2"):
@@ -101,10 +102,11 @@ def test_second_restore_of_one_backup_without_an_archive_serves_later_versions(s
             "--backup",
             tmp_path / "backup",
             "--allow-lost-ledger",
+            "--skip-archive-check",
             "--data-directory",
             cluster.data_directory,
         )
-        cluster.start()
+        cluster.start("--skip-archive-check")
         with cluster.create_client() as client:
             assert client.predict(TEXTS).version > last_version
             client.erase([user_id])

@@ -13,7 +13,7 @@ from tests.system.test_cluster_identity import NodeSet
 def nodes(tmp_path):
     with ExitStack() as resources:
         nodes = NodeSet(tmp_path, resources)
-        nodes.cluster_keys = 'ledger_archive = "none"\nquorum_size = 3\n'
+        nodes.cluster_keys += "quorum_size = 3\n"
         nodes.start_nodes("abc", "abcde")
         nodes.stop_nodes("abc")
         nodes.start_nodes("dex", "dex")

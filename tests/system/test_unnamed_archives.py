@@ -4,6 +4,8 @@ import re
 import shutil
 
 from tests.support.commands import get_json_output, run_expunge
+from tests.support.restores import convert_to_cluster_without_archive
+from tests.support.system import create_config
 from tests.support.waiting import wait_until
 from tests.system.test_cluster_identity import count_suppressed_records
 from tests.system.test_ledger_archive_checks import purge_user_without_records
@@ -25,9 +27,9 @@ def restore_backup(cluster, data_directory, *flags):
 
 
 def test_older_disks_at_another_path_serve_nothing_until_they_have_the_later_erasures(start_cluster, tmp_path):
-    cluster = start_cluster(create_archive_config("none"), node_count=1)
+    cluster = start_cluster(create_config(), node_count=1)
     purge_user_without_records(cluster, "u0")
-    cluster.stop()
+    convert_to_cluster_without_archive(cluster)
     shutil.copytree(cluster.data_directory, tmp_path / "cluster-1")
     cluster.config_text = create_archive_config(tmp_path / "archive")
     cluster.start()

@@ -8,6 +8,7 @@ from expunge.cluster.deployment import Deployment
 from expunge.cluster.kernel_cache import select_kernel_cache
 from expunge.cluster.supervisor import run_deployment
 from expunge.services.core_dumps import disable_core_dumps
+from expunge.storage.archive.search import create_archive_record, describe_location
 
 
 def run_in_foreground(deployment: Deployment, as_json: bool) -> None:
@@ -15,10 +16,12 @@ def run_in_foreground(deployment: Deployment, as_json: bool) -> None:
     description_path = deployment.data_directory / DESCRIPTION_FILE_NAME
 
     def print_urls(description: ClusterDescription) -> None:
+        archive_location = describe_location(create_archive_record(deployment.list_processes()[0]))
         result = {
             "gateway_urls": description.gateway_urls,
             "predictor_urls": description.predictor_urls,
             "description_file": description_path,
+            "ledger_archive": archive_location,
         }
         process_count = len(description.processes) + len(description.grantors)
         lines = [
@@ -28,6 +31,9 @@ def run_in_foreground(deployment: Deployment, as_json: bool) -> None:
             f"  status page {description.gateway_urls[0]}/ (sign in with monitor_token)",
             f"  tokens      {description_path}",
             f"  logs        {deployment.data_directory / (deployment.node_name or 'node-*') / 'logs'}",
+            f"  archive     {archive_location}",
+            "Keep the archive out of the data directory's snapshots: nothing can detect a rollback of both, and erased"
+            " users would return.",
         ]
         print_result(result, "\n".join(lines), as_json)
 

@@ -42,22 +42,14 @@ def get_default_archive_directory(data_directory: Path) -> Path:
 
 
 def check_archive_location(settings: ProcessSettings, is_new_directory: bool) -> None:
-    """Raise InvalidInputError if the deployment of `settings` has no usable location for its archive."""
-    location = settings.config.cluster.ledger_archive
-    if location is None and settings.default_ledger_archive is not None:
+    """Raise InvalidInputError if the deployment of `settings` uses the default location, and cannot create it."""
+    if settings.config.cluster.ledger_archive is None and settings.default_ledger_archive is not None:
         try:
             create_private_directory(Path(settings.default_ledger_archive))
         except OSError as error:
             raise InvalidInputError(
                 f"cannot create the ledger archive ({error}): set XDG_STATE_HOME, or [cluster] ledger_archive"
             ) from error
-    elif location is None and is_new_directory:
-        joins_existing_cluster = settings.is_restoring or asyncio.run(_has_running_peer(settings))
-        if not joins_existing_cluster:
-            raise InvalidInputError(
-                "a new cluster must set [cluster] ledger_archive: a shared directory or a bucket outside the nodes'"
-                ' disks, by which it notices that they were restored from snapshots, or "none" (see docs/backup.md)'
-            )
 
 
 async def claim_lost_archive(settings: ProcessSettings, is_behind_link: bool) -> None:

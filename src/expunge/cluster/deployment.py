@@ -41,6 +41,7 @@ from expunge.control.quorum.changes import compute_majority_size
 from expunge.errors import InvalidInputError
 from expunge.format_versions import CLUSTER_FILE_FORMAT, QUORUM_FILE_FORMAT
 from expunge.formats import ClusterIdentity
+from expunge.storage.archive.search import NO_LOCATION
 from expunge.storage.quorum_view import QUORUM_FILE_NAME, QuorumFile, read_quorum_file
 
 if TYPE_CHECKING:
@@ -49,6 +50,9 @@ if TYPE_CHECKING:
 STORED_CLUSTER_FILE_NAME = "specification.json"
 SECRETS_FILE_NAME = "secrets.json"
 ALL_ROLES: tuple[Role, ...] = get_args(Role)
+_ARCHIVE_LOCATIONS = (
+    "a shared directory or a bucket outside the nodes' disks, by which the cluster detects that they were rolled back"
+)
 
 
 class StoredCluster(msgspec.Struct, frozen=True):
@@ -233,6 +237,8 @@ def resolve_local_deployment(
     stored = read_stored_cluster(data_directory)
     config = stored.config if stored else Config()
     stored_nodes = config.cluster.nodes
+    if config.cluster.ledger_archive == NO_LOCATION:  # Stored by a release before 0.8.0.
+        config = replace(config, cluster=replace(config.cluster, ledger_archive=None))
     if stored and stored.config_file and not config_path:
         config = _reload_s3_keys(config, Path(stored.config_file))
     if config_path:
@@ -286,6 +292,8 @@ def resolve_node_deployment(
         raise InvalidInputError(f'{config_path}: machines cannot share SQLite; set [cluster] metadata = "etcd"')
     if config.cluster.secrets_file is None:
         raise InvalidInputError(f"{config_path}: set [cluster] secrets_file to a file from `expunge init-secrets`")
+    if config.cluster.ledger_archive is None:
+        raise InvalidInputError(f"{config_path}: set [cluster] ledger_archive to {_ARCHIVE_LOCATIONS}")
     if "store" not in roles:
         raise InvalidInputError("--roles must include store, which owns the node's disk")
     secrets = read_secrets(Path(config.cluster.secrets_file))
@@ -353,7 +361,12 @@ def load_cluster_config(path: Path) -> Config:
     def resolve_tls(tls: TlsConfig | None) -> TlsConfig | None:
         return TlsConfig(*map(resolve_path, msgspec.structs.astuple(tls))) if tls else None
 
-    if isinstance(cluster.ledger_archive, str) and cluster.ledger_archive != "none":
+    if cluster.ledger_archive == NO_LOCATION:
+        raise InvalidInputError(
+            f'{path}: [cluster] ledger_archive cannot be "none": set it to {_ARCHIVE_LOCATIONS}. For the default of'
+            " `expunge up`, remove the key"
+        )
+    if isinstance(cluster.ledger_archive, str):
         if "://" in cluster.ledger_archive:
             raise InvalidInputError(
                 f"{path}: [cluster] ledger_archive takes no URL. For a bucket, write a [cluster.ledger_archive] table"

@@ -11,7 +11,6 @@ import msgspec
 from expunge.cluster.deployment import Deployment
 from expunge.cluster.files import write_private_file
 from expunge.errors import InvalidInputError
-from expunge.storage.archive.search import NO_LOCATION
 
 LOCATION_FILE_NAME = "location.json"
 
@@ -32,7 +31,7 @@ def record_directory_location(deployment: Deployment, is_moved: bool) -> None:
     except (OSError, msgspec.DecodeError) as error:
         raise InvalidInputError(f"{path}: {error}. Delete the file, unless the directory is a copy") from error
     # The default archive belongs to one machine.
-    if stored == current or deployment.config.cluster.ledger_archive in (None, NO_LOCATION):
+    if stored == current or deployment.config.cluster.ledger_archive is None:
         return
     previous = current if is_moved or stored is None else stored
     if previous.path == current.path and previous.host_name != current.host_name and previous.inode != current.inode:

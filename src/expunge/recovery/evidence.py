@@ -25,6 +25,7 @@ from expunge.control.state.write_batch import WriteBatch, load_values
 from expunge.control.versions.tracker import VersionTracker
 from expunge.formats import Batch, ErasureDetails, LedgerEntry, LedgerHead, ShardCopy, ShardResult, VersionHistory
 from expunge.protocol import UnreadData
+from expunge.storage.archive.ledger_archive import ArchiveRecord
 
 
 @dataclass
@@ -40,6 +41,7 @@ class LedgerContents:
     revocation_epochs: dict[str, int] = field(default_factory=dict)
     # Whether this copy names a ledger archive. After a rollback, its cluster then leads only in a new epoch.
     has_archive: bool = False
+    archive_record: ArchiveRecord | None = None
     # The watermark at which a majority last started with empty ledgers. A later one shows that the loss was dealt with.
     lost_majority_watermark: int | None = None
     # The watermark that the last restore wrote, and the commit that was the cluster's last then, if it knew that.
@@ -168,6 +170,8 @@ class Evidence:
     nodes: LedgerContents
     metadata: OldState
     inventory: Inventory
+    # In a restore, the ledger of each disk that it reads and that `nodes` does not include.
+    disk_ledgers: Sequence[LedgerContents] = ()
     archives: Sequence[ArchiveContents] = ()
     # An archive that must exist could not be read, and the operator continues without it.
     has_unread_archive: bool = False
@@ -176,7 +180,8 @@ class Evidence:
 
     def list_ledgers(self) -> list[LedgerContents]:
         backups = [self.backup.ledger] if self.backup else []
-        return [self.nodes, *(archive.ledger for archive in self.archives), *backups, self.metadata.ledger]
+        archives = [archive.ledger for archive in self.archives]
+        return [self.nodes, *self.disk_ledgers, *archives, *backups, self.metadata.ledger]
 
     def is_metadata_behind_nodes(self) -> bool:
         """Return whether the old state is lost, or precedes the commit watermark of the nodes."""

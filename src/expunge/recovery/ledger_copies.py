@@ -41,7 +41,6 @@ class LedgerCopies:
         self._plain_items: dict[str, LedgerItem] = {}
         # The keys of those that the nodes hold.
         self.node_keys: set[str] = set()
-        self.archive_records: list[ArchiveRecord] = []
 
     async def read_nodes(self, ledger: Ledger, *, reads_all_nodes: bool) -> LedgerContents:
         contents = LedgerContents()
@@ -81,7 +80,7 @@ class LedgerCopies:
             elif item.key == _RESTORED_COMMIT_KEY:
                 contents.restored_commit = item.rank, msgpack.decode(item.value, type=int)
             elif item.key == ARCHIVE_KEY:
-                self.archive_records.append(msgpack.decode(item.value, type=ArchiveRecord))
+                contents.archive_record = msgpack.decode(item.value, type=ArchiveRecord)
                 contents.has_archive = True
 
     async def write_chain(self, ledger: Ledger, evidence: Evidence, plan: RecoveryPlan) -> None:

@@ -14,7 +14,7 @@ from expunge.errors import InvalidInputError, UnavailableError
 from expunge.formats import Message
 from expunge.protocol import Request
 from expunge.services.identity import describe_object_store
-from expunge.storage.archive.search import NO_LOCATION, create_archive_record
+from expunge.storage.archive.search import create_archive_record
 from expunge.storage.owner import read_cluster_location
 from expunge.storage.quorum_view import open_quorum_view
 from expunge.transport.rpc import RpcPool
@@ -86,10 +86,10 @@ async def _fetch_peer_reports(settings: ProcessSettings) -> list[StorageReport]:
 
 
 async def check_peer_archive(settings: ProcessSettings) -> None:
-    """Raise InvalidInputError if a new node would, as the leader, move or disable the archive of its running peers."""
+    """Raise InvalidInputError if a new node would, as the leader, move the archive of its running peers."""
     cluster, location = settings.config.cluster, create_archive_record(settings).location
     reports = await fetch_storage_reports(cluster, settings.secrets, set(cluster.nodes) - {settings.node})
-    if reports and all(report.archive_location not in (location, NO_LOCATION) for report in reports):
+    if reports and all(report.archive_location != location for report in reports):
         raise InvalidInputError(
             f"the cluster's ledger archive is at {reports[0].archive_location}, and this new node's is {location}: copy"
             " [cluster] ledger_archive from another node"

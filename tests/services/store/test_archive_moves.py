@@ -3,12 +3,15 @@
 import shutil
 
 import pytest
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from expunge.errors import ArchiveForkedError
 from expunge.services.controller.archive_client import ArchiveClient
 from expunge.services.controller.archive_monitor import ArchiveAccess, ArchiveVerifier, VerifyArchiveAccess
-from expunge.storage.archive.search import find_archives, get_id_rules
+from expunge.storage.archive.ledger_archive import ARCHIVE_KEY, ArchiveRecord
+from expunge.storage.archive.search import NO_LOCATION, find_archives, get_id_rules
+from expunge.storage.ledger.protocol import create_item
 from tests.storage.archive.test_ledger_archive import create_chain
 from tests.support.mock_s3 import run_mock_s3
 
@@ -58,10 +61,12 @@ async def test_unmounted_predecessor_gets_its_pointer_when_it_is_back(cluster, t
     )
 
 
-async def test_archive_can_be_disabled_and_enabled_again(cluster, tmp_path):
+async def test_archive_that_an_earlier_release_has_disabled_is_enabled_again(cluster, tmp_path):
     client = create_client(cluster, str(tmp_path / "archive"))
-    _, first_record = await adopt_archive(client)
-    await create_client(cluster, "none").record_archive(None)
+    archive, first_record = await adopt_archive(client)
+    disabled_record = ArchiveRecord(NO_LOCATION, first_record.owner)
+    await archive.write_successor(disabled_record)
+    await client.ledger.merge_items([create_item(ARCHIVE_KEY, 2, msgpack.encode(disabled_record))])
     assert (await client.find_archives()).error is None
     assert "without an archive" in (await find_archives(client.settings, [first_record])).error
     await adopt_archive(client)

@@ -16,7 +16,6 @@ from expunge.cluster.deployment import (
 )
 from expunge.config import ProcessSettings
 from expunge.errors import InvalidInputError, UnavailableError
-from expunge.storage.archive.search import NO_LOCATION, create_archive_record
 from expunge.storage.owner import Owner
 
 
@@ -76,8 +75,6 @@ def _adopt_archive(deployment: Deployment, skips_archive_check: bool, prefix_own
         is_local_cluster=is_local_cluster,
         default_ledger_archive=default_archive,
     )
-    if create_archive_record(settings).location == NO_LOCATION:
-        return True
     try:
         return asyncio.run(adopt_archive(settings, prefix_owner)) or skips_archive_check
     except UnavailableError:

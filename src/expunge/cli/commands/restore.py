@@ -34,7 +34,6 @@ def run_restore(
     nodes: int | None = None,
     metadata: Literal["sqlite", "etcd"] | None = None,
     base_port: int | None = None,
-    allow_two_ledgers: bool = False,
     allow_lost_ledger: bool = False,
     skip_archive_check: bool = False,
     include_archive: tuple[str, ...] = (),
@@ -64,8 +63,6 @@ def run_restore(
         As for `expunge up`.
     base_port
         As for `expunge up`.
-    allow_two_ledgers
-        Continue although one of the three ledger nodes is lost. Safe if neither other node was rolled back.
     allow_lost_ledger
         Continue with the erasures that any node, the backup or the ledger archive has. Other erased users return.
     skip_archive_check
@@ -92,7 +89,7 @@ def run_restore(
     if conflicting_ids := set(include_archive) & set(ignore_archive):
         raise InvalidInputError(f"--include-archive and --ignore-archive both name {sorted(conflicting_ids)}")
     options = RestoreOptions(
-        accepted_loss="all_nodes" if allow_lost_ledger else "one_node" if allow_two_ledgers else "none",
+        accepts_lost_ledger=allow_lost_ledger,
         discards_newer_records=discard_newer_records,
         discards_unread_data=discard_unread,
         replaces_metadata=replace_metadata,

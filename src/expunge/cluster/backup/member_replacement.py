@@ -7,12 +7,10 @@ record is sent to the supervisors without a commit, as the one that founds a clu
 import logging
 from collections.abc import Awaitable, Callable, Collection
 
-from expunge.cluster.backup.restoration import LedgerLoss
 from expunge.cluster.etcd.start_counters import GetMemberState
 from expunge.cluster.quorum_synchronizer import select_newest_quorum
 from expunge.config import ClusterConfig, NodeConfig, Quorum
 from expunge.control.quorum.changes import MIN_MEMBER_COUNT, has_majority
-from expunge.control.quorum.start_rule import count_tolerated_absences
 from expunge.errors import InvalidInputError
 from expunge.recovery.nodes import call_available_nodes
 from expunge.storage.quorum_view import ExchangeQuorum
@@ -36,7 +34,7 @@ async def replace_lost_members(
     pool: RpcPool,
     cluster: ClusterConfig,
     quorum: Quorum,
-    accepted_loss: LedgerLoss,
+    accepts_lost_ledger: bool,
     check_nodes: Callable[[], Awaitable[None]],
 ) -> Quorum:
     """Return the record under which to restore. It is `quorum` if the nodes can start with that."""
@@ -59,15 +57,10 @@ async def replace_lost_members(
         raise InvalidInputError(
             f"to replace {lost_names} in the quorum, start `expunge node --restore` on {absent_names}"
         )
-    if is_majority_lost and accepted_loss != "all_nodes":
+    if is_majority_lost and not accepts_lost_ledger:
         raise InvalidInputError(
             f"the members {lost_names} do not answer, and are not in `nodes`: start `expunge node --restore` there, or"
             " pass --allow-lost-ledger if the machines are lost"
-        )
-    if accepted_loss == "none" and len(quorum.members) - len(survivors) > count_tolerated_absences(len(quorum.members)):
-        raise InvalidInputError(
-            f"the members {lost_names} do not answer, and are not in `nodes`: start `expunge node --restore` there, or"
-            " pass --allow-two-ledgers if they are lost and no other member was rolled back"
         )
     await check_nodes()  # A survivor may have started during the calls above.
     quorum = plan_replacement(quorum, cluster, survivors)

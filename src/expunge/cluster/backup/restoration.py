@@ -11,7 +11,7 @@ import logging
 import time
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
-from typing import Literal, NamedTuple
+from typing import NamedTuple
 
 import msgspec
 from msgspec.structs import replace
@@ -22,10 +22,9 @@ from expunge.cluster.backup.directory import Backup
 from expunge.cluster.backup.free_space import check_free_space
 from expunge.cluster.backup.record_merge import RecordMerge, ReportProgress
 from expunge.cluster.backup.surviving_disks import SurvivingDisks
+from expunge.cluster.backup.surviving_ledgers import find_ledger_nodes, read_disk_ledgers
 from expunge.config import NodeConfig, ProcessSettings, Quorum, TrainingSpecification
 from expunge.control.nodes.membership import load_members
-from expunge.control.quorum.changes import compute_majority_size
-from expunge.control.quorum.start_rule import count_tolerated_absences
 from expunge.control.replicas import compute_quorum_size
 from expunge.data.objects.object_kinds import ObjectKind, get_object_kind
 from expunge.data.objects.shard_manifest import ShardManifest
@@ -37,7 +36,7 @@ from expunge.errors import (
     RolledBackError,
     UnavailableError,
 )
-from expunge.formats import BATCH_GROUP, ClusterIdentity
+from expunge.formats import BATCH_GROUP, EPOCH_SHIFT, ClusterIdentity
 from expunge.protocol import GetLedgerHead
 from expunge.recovery.evidence import (
     ArchiveContents,
@@ -59,8 +58,7 @@ from expunge.services.identity import IDENTITY_KEY
 from expunge.storage.archive.forks import collect_erasure_ids
 from expunge.storage.archive.ledger_archive import LedgerArchive
 from expunge.storage.archive.search import NO_LOCATION, find_archives
-from expunge.storage.ledger.client import WATERMARK_KEY, Ledger
-from expunge.storage.ledger.protocol import ReadItems
+from expunge.storage.ledger.client import Ledger
 from expunge.storage.metadata.commit_log import CommitLog, Position, read_position
 from expunge.storage.metadata.interface import MetadataStore
 from expunge.storage.objects.backends import open_bucket
@@ -71,20 +69,16 @@ from expunge.transport.rpc import RpcPool
 
 logger = logging.getLogger(__name__)
 
-# How much of the nodes' ledger the operator accepts to have lost.
-LedgerLoss = Literal["none", "one_node", "all_nodes"]
-
 # A leader that any standby does not hear from commits four times a second.
 LEADER_TIMEOUT_SECONDS = 0.6
-TWO_LEDGERS_ADVICE = "pass --allow-two-ledgers if no other node was rolled back"
 
 
 @dataclass(frozen=True, kw_only=True)
 class RestoreOptions:
     """The losses that the operator accepts. By default there are none."""
 
-    accepted_loss: LedgerLoss = "none"
     # See `Consent`.
+    accepts_lost_ledger: bool = False
     discards_newer_records: bool = False
     discards_unread_data: bool = False
     # Replace a metadata store that does not answer, although it may be intact.
@@ -151,16 +145,18 @@ class Restoration:
         """
         nodes, self._disks = await asyncio.gather(self._read_node_ledger(), self._scan_disks())
         backup, inventory, options = self._read_backup(), self._disks.create_inventory(), self._options
-        self._check_emptied_members()
         self._check_interrupted_attempts()
         self._check_specifications(stored_specification, nodes, backup, inventory)
         if backup is None and inventory.last_attempt_id == 0 and not nodes.commit_number:
             raise InvalidInputError("the disks hold nothing to restore from: pass --backup")
-        archives, has_unread_archive = await self._read_archives(nodes, backup)
+        other_nodes = [node for node in self._disks.descriptions if node not in self._ledger_nodes]
+        disk_ledgers = await read_disk_ledgers(self._pool, other_nodes, self._copies)
+        archives, has_unread_archive = await self._read_archives(nodes, backup, disk_ledgers)
         self._evidence = Evidence(
             config=self._settings.config,
             unix_time=time.time(),
             nodes=nodes,
+            disk_ledgers=disk_ledgers,
             metadata=OldState(self._settings.config, {}, 0),
             inventory=inventory,
             archives=archives,
@@ -168,7 +164,7 @@ class Restoration:
             backup=backup,
             consent=Consent(
                 is_restore=True,
-                accepts_lost_ledger=options.accepted_loss == "all_nodes",
+                accepts_lost_ledger=options.accepts_lost_ledger,
                 discards_newer_records=options.discards_newer_records,
                 discards_unread_data=options.discards_unread_data,
             ),
@@ -363,30 +359,8 @@ class Restoration:
         )
 
     async def _read_node_ledger(self) -> LedgerContents:
-        quorum_nodes = self._quorum_nodes
-        nodes = list(await call_available_nodes(self._pool, quorum_nodes, "ledger", ReadItems([WATERMARK_KEY])))
-        absent_names = [node.name for node in quorum_nodes if node not in nodes]
-        if len(absent_names) > count_tolerated_absences(len(quorum_nodes)):
-            has_majority = len(nodes) >= compute_majority_size(len(quorum_nodes))
-            if not has_majority or self._options.accepted_loss == "none":
-                raise InvalidInputError(
-                    f"the ledger does not answer on {absent_names}: start `expunge node --restore` there"
-                    + (", or pass --allow-two-ledgers if the machine is lost" if has_majority else "")
-                )
-        self._ledger_nodes = nodes
-        return await self._copies.read_nodes(Ledger(self._pool, nodes), reads_all_nodes=True)
-
-    def _check_emptied_members(self) -> None:
-        """An empty member answers with a copy of its peers' ledgers. The plan checks for the loss of a majority."""
-        empty_nodes = {node for node, disk in self._disks.descriptions.items() if not disk.model_version}
-        survivors, member_count = set(self._ledger_nodes) - empty_nodes, len(self._quorum_nodes)
-        lost_names = [node.name for node in self._quorum_nodes if node not in survivors]
-        if (
-            self._options.accepted_loss == "none"
-            and len(lost_names) > count_tolerated_absences(member_count)
-            and len(survivors) >= compute_majority_size(member_count)
-        ):
-            raise InvalidInputError(f"the ledger was lost on {lost_names}: {TWO_LEDGERS_ADVICE}")
+        self._ledger_nodes = await find_ledger_nodes(self._pool, self._quorum_nodes)
+        return await self._copies.read_nodes(Ledger(self._pool, self._ledger_nodes), reads_all_nodes=True)
 
     def _read_backup(self) -> BackupContents | None:
         if (backup := self._backup) is None:
@@ -398,13 +372,15 @@ class Restoration:
         return BackupContents(ledger, backup.catalog, backup.shards, backup.summary.started_at.timestamp(), is_known)
 
     async def _read_archives(
-        self, nodes: LedgerContents, backup: BackupContents | None
+        self, nodes: LedgerContents, backup: BackupContents | None, disk_ledgers: Sequence[LedgerContents]
     ) -> tuple[list[ArchiveContents], bool]:
         """Return the archives that the configuration, the nodes and the backup name, and whether one is unreadable."""
-        records, superseded_records = self._copies.archive_records, []
+        records = list(filter(None, [nodes.archive_record, backup.ledger.archive_record if backup else None]))
+        # A former member's archive may have been moved and deleted since it left the quorum.
+        superseded_records = [ledger.archive_record for ledger in disk_ledgers if ledger.archive_record]
         if backup and backup.is_known and backup.ledger.has_archive and nodes.has_archive:
             # The backup was read last. Its archive may have been moved and deleted, or disabled, since.
-            records, superseded_records = records[:-1], records[-1:]
+            records, superseded_records = records[:-1], [*superseded_records, records[-1]]
         options, skips_check = self._options, self._settings.skips_archive_check
         is_continued = nodes.has_archive and (backup is None or backup.is_known)
         search = await find_archives(self._settings, records, superseded_records, is_ledger_continued=is_continued)
@@ -432,6 +408,9 @@ class Restoration:
                 self._displaced_archives = selection.displaced
                 displaced_ids = {archive.id for archive in selection.displaced}
                 search.archives = [archive for archive in search.archives if archive.id not in displaced_ids]
+        if not search.archives and nodes.commit_number % (1 << EPOCH_SHIFT):
+            # Only an archive shows that the ledgers are complete, because an emptied one has copied its peers.
+            search.error = search.error or "the cluster has made erasures without one"
         # --allow-lost-ledger does not skip it, because the archive matters most when the nodes' ledgers are lost.
         if search.error and not skips_check:
             raise UnavailableError(

@@ -10,8 +10,6 @@ from expunge.cluster.backup.directory import Backup
 from expunge.cluster.backup.member_replacement import replace_lost_members
 from expunge.cluster.backup.metadata_recovery import connect_to_metadata, start_local_metadata
 from expunge.cluster.backup.restoration import (
-    TWO_LEDGERS_ADVICE,
-    LedgerLoss,
     Restoration,
     RestoreObserver,
     RestoreOptions,
@@ -24,7 +22,6 @@ from expunge.cluster.supervisor import Supervisor
 from expunge.cluster.validation import check_machine
 from expunge.config import ProcessSettings, Service
 from expunge.control.quorum.changes import compute_majority_size
-from expunge.control.quorum.start_rule import count_tolerated_absences
 from expunge.data.tombstones.keys import compute_key_fingerprint
 from expunge.errors import ConflictError, InvalidInputError, UnavailableError
 from expunge.formats import ClusterIdentity
@@ -68,7 +65,8 @@ def restore_deployment(
     if deployment.node_name:
         asyncio.run(_restore_with_running_processes(deployment, identity, backup, options, observer))
         return
-    _check_ledger_directories(deployment, options.accepted_loss)
+    if not options.accepts_lost_ledger:
+        _check_ledger_directories(deployment)
     check_machine(deployment.list_processes())
     asyncio.run(_restore_with_own_processes(deployment, identity, backup, options, observer))
 
@@ -124,14 +122,12 @@ def _check_backup_identity(backup: ClusterIdentity, cluster: ClusterIdentity) ->
         raise InvalidInputError(f"{backup.model_version=}, and this build has model_version={cluster.model_version!r}")
 
 
-def _check_ledger_directories(deployment: Deployment, accepted_loss: LedgerLoss) -> None:
+def _check_ledger_directories(deployment: Deployment) -> None:
     """An empty ledger node copies its peers when it starts, and could then no longer be told from a complete one."""
     nodes = deployment.read_quorum().members
     names = [node.name for node in nodes if not any((deployment.data_directory / node.name).glob("ledger/*.sqlite"))]
-    if accepted_loss != "all_nodes" and len(nodes) - len(names) < compute_majority_size(len(nodes)):
+    if len(nodes) - len(names) < compute_majority_size(len(nodes)):
         raise InvalidInputError(f"the ledger is missing on {names}, so {LOST_LEDGER_ADVICE}")
-    if accepted_loss == "none" and len(names) > count_tolerated_absences(len(nodes)):
-        raise InvalidInputError(f"the ledger is missing on {names}: {TWO_LEDGERS_ADVICE}")
 
 
 async def _check_cluster_is_stopped(settings: ProcessSettings) -> None:
@@ -167,7 +163,7 @@ async def _restore_with_running_processes(
         check_prefix = functools.partial(check_common_prefix, settings, pool)
         await check_prefix()  # Once they are a majority, replacements keep their own prefix.
         quorum = await replace_lost_members(
-            pool, deployment.config.cluster, quorum, options.accepted_loss, check_prefix
+            pool, deployment.config.cluster, quorum, options.accepts_lost_ledger, check_prefix
         )
         settings = deployment.list_processes(quorum)[0]
         restoration = Restoration(settings, identity, pool, backup, options)

@@ -78,7 +78,6 @@ class ArchiveClient:
         self.ledger = ledger
         # Without a marker, and with the owner at the start of this process.
         self.configured_record = create_archive_record(settings)
-        self.is_enabled = self.configured_record.location != NO_LOCATION
         # By location, why the last attempt to write a pointer into an earlier archive failed.
         self.pointer_errors: dict[str, str] = {}
 
@@ -88,7 +87,7 @@ class ArchiveClient:
         return (msgpack.decode(items[0].value, type=ArchiveRecord), items[0].rank) if items else (None, 0)
 
     async def find_archives(self) -> ArchiveSearch:
-        """Return every archive that may hold a part of this cluster's history, even if none is configured."""
+        """Return every archive that may hold a part of this cluster's history."""
         record, _ = await self.read_record()
         return await find_archives(self.settings, [record] if record else [])
 
@@ -127,26 +126,25 @@ class ArchiveClient:
             await archive.write_watermark(version)
         return archive
 
-    async def record_archive(self, archive: LedgerArchive | None) -> ArchiveRecord:
-        """Make the ledger and the earlier archives name `archive`, or None if the cluster has none.
+    async def record_archive(self, archive: LedgerArchive) -> ArchiveRecord:
+        """Make the ledger and the earlier archives name `archive`.
 
         Only a leader calls this, once `archive` has the whole chain. Returns the ledger's new record.
         """
         previous, rank = await self.read_record()
         cluster = read_cluster_location(self.settings)
-        record = replace(self.configured_record, owner=cluster.owner)
-        if archive is not None:
-            record = replace(record, owner=replace(record.owner, legacy_locations=archive.owner.get_legacy_locations()))
-            if archive.owner != record.owner:
-                await archive.write_owner(record.owner)
-            is_marked = previous and previous.marker and await archive.has_marker(previous.marker)
-            # A new marker tells a copy of the bucket at another endpoint from the bucket that it was copied from.
-            if previous and previous.location == record.location and not is_same_location(previous, record):
-                is_marked = False
-            record = replace(record, marker=previous.marker if previous and is_marked else secrets.token_hex(16))
-            if not is_marked:
-                await archive.write_marker(record.marker)
-        successor = await archive.read_successor() if archive else None
+        owner = replace(cluster.owner, legacy_locations=archive.owner.get_legacy_locations())
+        record = replace(self.configured_record, owner=owner)
+        if archive.owner != record.owner:
+            await archive.write_owner(record.owner)
+        is_marked = previous and previous.marker and await archive.has_marker(previous.marker)
+        # A new marker tells a copy of the bucket at another endpoint from the bucket that it was copied from.
+        if previous and previous.location == record.location and not is_same_location(previous, record):
+            is_marked = False
+        record = replace(record, marker=previous.marker if previous and is_marked else secrets.token_hex(16))
+        if not is_marked:
+            await archive.write_marker(record.marker)
+        successor = await archive.read_successor()
         has_returned = successor is not None and not is_same_location(successor, record)
         # A copy of a cluster must leave no pointer in the archives of its original.
         predecessors = [*previous.predecessors] if previous and is_archive_owner(cluster, previous.owner) else []
@@ -159,14 +157,14 @@ class ArchiveClient:
         }
         self.pointer_errors = {}
         pending = [item for item in predecessors_by_location.values() if not await self._write_pointer(item, record)]
-        if archive and has_returned:
+        if has_returned:
             await archive.write_successor(record)
-        if archive and self.settings.is_local_cluster:
+        if self.settings.is_local_cluster:
             await supersede_archives(open_location(self.settings, record), archive.id, record)
             if await is_archive_superseded(archive):  # The start has merged the entries of the successor.
                 await archive.write_successor(record)
         record = replace(record, predecessors=tuple(pending))
-        if record != previous and (previous or archive):
+        if record != previous:
             await self.ledger.merge_items([create_item(ARCHIVE_KEY, rank + 1, msgpack.encode(record))])
         return record
 

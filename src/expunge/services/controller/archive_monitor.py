@@ -205,11 +205,10 @@ class ArchiveMonitor:
         """Run until cancelled."""
         async with asyncio.TaskGroup() as task_group:
             task_group.create_task(self._complete_move())
-            if self._client.is_enabled:
-                task_group.create_task(self._update_owner())
-                task_group.create_task(self._record_forks())
-                task_group.create_task(self._verify_members())
-                task_group.create_task(self._maintain_blocks())
+            task_group.create_task(self._update_owner())
+            task_group.create_task(self._record_forks())
+            task_group.create_task(self._verify_members())
+            task_group.create_task(self._maintain_blocks())
 
     async def _wait_for_archive(self) -> LedgerArchive:
         while self._session.archive is None:
@@ -217,15 +216,13 @@ class ArchiveMonitor:
         return self._session.archive
 
     async def _complete_move(self) -> None:
-        """Repeat the attempts to leave pointers. Without an archive, no session makes the first one."""
-        is_recorded = self._client.is_enabled
+        """Repeat the attempts to leave pointers."""
         while True:
-            if not is_recorded or self._session.record.predecessors:
-                archive = await self._wait_for_archive() if self._client.is_enabled else None
+            if self._session.record.predecessors:
+                archive = await self._wait_for_archive()
                 with contextlib.suppress(UnavailableError):
                     await self._record_archive(archive)
-                    is_recorded = True
-            await asyncio.sleep(MIN_SCRUB_PAUSE_SECONDS if is_recorded else RETRY_INTERVAL_SECONDS)
+            await asyncio.sleep(MIN_SCRUB_PAUSE_SECONDS)
 
     async def _update_owner(self) -> None:
         """Record each change of the quorum in the archive, so that empty disks at the new addresses find it."""
@@ -245,9 +242,9 @@ class ArchiveMonitor:
                 fork_count = await open_fork_index(self._settings, record, archive).record_forks(record.marker)
             await asyncio.sleep(CHECK_INTERVAL_SECONDS * max(fork_count, 1))  # This bounds the rate of requests.
 
-    async def _record_archive(self, archive: LedgerArchive | None) -> None:
-        if archive:  # Another directory at the same path must not be recorded as the archive.
-            await archive.check_marker(self._session.record.marker)
+    async def _record_archive(self, archive: LedgerArchive) -> None:
+        # Another directory at the same path must not be recorded as the archive.
+        await archive.check_marker(self._session.record.marker)
         self._session.record = await self._client.record_archive(archive)
 
     # Members

@@ -78,7 +78,7 @@ class Leadership:
             log.position.commit_number,
             time.monotonic(),
             time.time(),
-            has_archive=guard.archive_client.is_enabled,
+            has_archive=True,
             quorum=quorum_driver.get_progress().quorum,
         )
         reservation = guard.reservation
@@ -107,8 +107,7 @@ class Leadership:
         self._start_task(self._quorum_driver.run_steps(self.leader.machine, self._adopt_quorum))
         self._start_task(self._archive_monitor.run_checks())
         self._start_task(self._resign_when_unreachable())
-        if self._guard.archive_client.is_enabled:
-            self._start_task(self._resign_without_archive())
+        self._start_task(self._resign_without_archive())
         try:
             await self._term_end
         finally:

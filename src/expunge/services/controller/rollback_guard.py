@@ -24,11 +24,7 @@ from expunge.services.controller.archive_client import ArchiveClient, RollbackSu
 from expunge.services.controller.archive_hosts import record_archive_host
 from expunge.services.controller.object_inventory import collect_inventory
 from expunge.services.controller.unnamed_archives import check_replacements, check_unnamed_archives
-from expunge.services.controller.version_reservation import (
-    VersionReservation,
-    plan_clock_reservation,
-    plan_reservation,
-)
+from expunge.services.controller.version_reservation import VersionReservation, plan_reservation
 from expunge.services.identity import create_identity
 from expunge.storage.archive.ledger_archive import LedgerArchive
 from expunge.storage.archive.search import UNKNOWN_ID_RULES_MESSAGE, ArchiveSearch
@@ -93,7 +89,7 @@ class RollbackGuard:
         state = OldState(self._settings.config, log.state, position.commit_number)
         if not log.state:
             await self._check_id_rules(search)
-        elif self.archive_client.is_enabled:
+        else:
             with self._apply_override(), self._report_archive_errors():
                 await check_unnamed_archives(
                     self.archive_client, search, state.version_history.version, state.header.ledger_head
@@ -105,12 +101,7 @@ class RollbackGuard:
         # The evidence includes the whole ledger, so it is collected only if the ends of the chains differ.
         if search.error or not await self._is_state_current(state, search):
             state = await self._recover_cluster(log, leader_id, state, search)
-        if self.archive_client.is_enabled:
-            await self._prepare_archive(state, search)
-        else:
-            reservation = plan_clock_reservation(state.version_history.version, time.time())
-            await self._store_version_history(state, reservation)
-            self.reservation = reservation
+        await self._prepare_archive(state, search)
         self.suspects_rollback = False
         self.is_at_rest = self._unreserved_archive is not None
         return log.position
@@ -131,7 +122,8 @@ class RollbackGuard:
         with self._report_archive_errors():
             reservation = await plan_reservation(version, search.archives)
             self.archived_statuses = await _read_archived_statuses(state, search)
-        await self._store_version_history(state, reservation)
+        if reservation.skips_versions:
+            await self._ledger.put_versions(state.version_history)  # A history holds only consecutive versions.
         with self._apply_override(), self._report_archive_errors():
             archive = await self.archive_client.prepare_archive(state.header.ledger_head, version, merged_heads)
             if reservation.skips_versions:
@@ -139,10 +131,6 @@ class RollbackGuard:
             else:
                 self._unreserved_archive = archive
         self.reservation = reservation
-
-    async def _store_version_history(self, state: OldState, reservation: VersionReservation) -> None:
-        if reservation.skips_versions:
-            await self._ledger.put_versions(state.version_history)  # A history holds only consecutive versions.
 
     async def watch_ledger(self, log: CommitLog, get_head: Callable[[], LedgerHead]) -> None:
         """Run for one term, and raise RollbackSuspectedError if the ledger loses an entry of the leader's chain."""

@@ -3,13 +3,10 @@
 The ledger archive learns a version only after it may have been served, so a state that is as new as the archive may
 still be rolled back. The archive therefore also holds the first version of the last start, written before its commit.
 The next start skips RESERVED_VERSION_COUNT numbers beyond both. A running leader needs no further write.
-
-Without an archive, two restores of one backup get the same epoch, and only the clock differs between them.
 """
 
 from dataclasses import dataclass
 
-from expunge.control.state.skipped_attempts import compute_clock_attempt_id
 from expunge.errors import RolledBackError
 from expunge.formats import EPOCH_SHIFT
 from expunge.storage.archive.ledger_archive import LedgerArchive
@@ -42,10 +39,3 @@ async def plan_reservation(stored_version: int, archives: list[LedgerArchive]) -
             f"the versions of {epoch=} are used up. Stop the cluster and run `expunge restore --from-disks`."
         )
     return VersionReservation(stored_version, first_version)
-
-
-def plan_clock_reservation(stored_version: int, unix_time: float) -> VersionReservation:
-    """Without an archive, the first leader after a restore continues with a version that rises with `unix_time`."""
-    is_restored = 0 < stored_version >> EPOCH_SHIFT << EPOCH_SHIFT == stored_version - 1
-    clock_version = compute_clock_attempt_id(stored_version, unix_time) if is_restored else 0
-    return VersionReservation(stored_version, max(stored_version, clock_version))

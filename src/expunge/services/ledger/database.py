@@ -29,6 +29,7 @@ from expunge.storage.ledger.protocol import (
     get_prefix_end,
 )
 
+_FILE_NAME = "ledger.sqlite"
 _SCHEMA = """
 PRAGMA journal_mode = WAL;
 PRAGMA synchronous = FULL;
@@ -74,7 +75,7 @@ class LedgerDatabase:
 
     def __init__(self, directory: Path, tombstone_key: bytes) -> None:
         self._cipher = HistoryCipher(tombstone_key)
-        self.path = directory / "ledger.sqlite"
+        self.path = directory / _FILE_NAME
         # Whether this database has ever merged those of all its peers.
         self.is_initialized = False
         self.peer_cursors: dict[str, ChangeCursor] = {}
@@ -289,6 +290,24 @@ class LedgerDatabase:
         return self._connection.execute(query, parameters).fetchall()[0][0]
 
 
+def read_intact_items(directory: Path, after_key: str) -> ItemPage:
+    """Read the database in `directory`, if it has one, whether or not its ledger node runs. See `ReadDiskLedger`."""
+    path = directory.absolute() / _FILE_NAME
+    if not path.exists():
+        return ItemPage([], is_truncated=False)
+    with translate_errors(), contextlib.closing(sqlite3.connect(f"{path.as_uri()}?mode=ro", uri=True)) as connection:
+        connection.text_factory = lambda data: data.decode(errors="replace")
+        if not connection.execute("SELECT 1 FROM sqlite_master WHERE name = 'items'").fetchall():
+            return ItemPage([], is_truncated=False)
+        rows = connection.execute(f"{_SELECT_ITEMS} WHERE key > ? ORDER BY key", (after_key,))
+        return _create_page(row for row in rows if _is_intact(LedgerItem(*row[1:])))
+
+
+def _is_intact(item: LedgerItem) -> bool:
+    """A damaged row may have a value of any type."""
+    return isinstance(item.value, bytes) and item.is_intact()
+
+
 def _create_with_clause(row_count: int, *columns: str) -> str:
     """Return a WITH clause that binds `row_count` rows of parameters to the table `given`."""
     row = f"({','.join('?' * len(columns))})"
@@ -300,7 +319,7 @@ def _create_page(rows: Iterable[tuple[int, str, int, bytes, bytes]], max_count: 
     page_bytes = 0
     for row_id, key, rank, checksum, value in rows:
         item = LedgerItem(key, rank, checksum, value)
-        if not isinstance(value, bytes) or not item.is_intact():
+        if not _is_intact(item):
             raise DamagedLedgerError(f"the ledger item with {row_id=} fails its checksum", row_id)
         items.append(item)
         page_bytes += len(value)

@@ -1,6 +1,7 @@
-"""Lets a restore list, read and delete this node's objects without their references. Only a restoring store answers."""
+"""Lets a restore read this node's ledger, and list, read and delete its objects. Only a restoring store answers."""
 
 import asyncio
+import logging
 from pathlib import Path
 from typing import Any
 
@@ -8,10 +9,12 @@ from expunge.config import ProcessSettings
 from expunge.errors import NotFoundError
 from expunge.formats import BATCH_GROUP
 from expunge.protocol import Request
+from expunge.services.ledger.database import DamagedLedgerError, read_intact_items
 from expunge.services.readiness import Readiness
 from expunge.services.store.catalog_copy import read_deleted_ensembles, read_disk_catalog
 from expunge.services.store.directory import ObjectDirectory
 from expunge.services.store.node_directory import UnreadDataFile
+from expunge.storage.ledger.protocol import ItemPage, ReadDiskLedger
 from expunge.storage.objects.files import get_object_path, get_objects_directory
 from expunge.storage.objects.protocol import (
     DeleteObjects,
@@ -23,6 +26,8 @@ from expunge.storage.objects.protocol import (
 )
 from expunge.storage.objects.restore_files import describe_pending_restore, read_restore_attempt, write_restore_attempt
 from expunge.transport.rpc import Handler
+
+logger = logging.getLogger(__name__)
 
 
 def create_restore_handlers(
@@ -60,6 +65,13 @@ def create_restore_handlers(
         except OSError as error:
             raise NotFoundError(f"{settings.node.name} cannot read {request.key}: {error.strerror}") from error
 
+    async def read_ledger(request: ReadDiskLedger) -> ItemPage:
+        try:
+            return await asyncio.to_thread(read_intact_items, node_directory / "ledger", request.after_key)
+        except DamagedLedgerError as error:
+            logger.warning("the restore treats the rest of this disk's ledger as lost: %s", error)
+            return ItemPage([], is_truncated=False)
+
     async def delete_objects(request: DeleteObjects) -> None:
         await directory.delete(request.group, directory.sizes[request.group].keys() & request.keys)
 
@@ -70,6 +82,7 @@ def create_restore_handlers(
         DescribeDisk: describe_disk,
         ListObjects: list_objects,
         ReadUnverifiedObject: read_object,
+        ReadDiskLedger: read_ledger,
         DeleteObjects: delete_objects,
         SaveRestoreAttempt: save_attempt,
     }

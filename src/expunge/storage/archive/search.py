@@ -14,7 +14,7 @@ from msgspec.structs import asdict, astuple, replace
 
 from expunge.config import S3_CREDENTIAL_SOURCES, Config, ProcessSettings, S3Config
 from expunge.data.tombstones.keys import compute_key_fingerprint
-from expunge.errors import UnavailableError
+from expunge.errors import InvariantError, UnavailableError
 from expunge.formats import LedgerHead
 from expunge.storage.archive.backends import ArchiveFiles, open_archive_files
 from expunge.storage.archive.forks import ForkIndex, read_erasure_ids
@@ -30,6 +30,7 @@ from expunge.storage.archive.ownership import find_archive_by_location, find_spl
 from expunge.storage.objects.interface import compute_digest
 from expunge.storage.owner import ClusterLocation, Owner, read_cluster_location
 
+# In the records and pointers of a cluster that disabled its archive, which releases before 0.8.0 allowed.
 NO_LOCATION = "none"
 ABSENT_ARCHIVE_MESSAGE = "this cluster's archive is not there; is the directory mounted?"
 UNKNOWN_ID_RULES_MESSAGE = (
@@ -65,7 +66,9 @@ def create_archive_record(settings: ProcessSettings) -> ArchiveRecord:
     if isinstance(bucket := cluster.ledger_archive, S3Config):
         bucket = replace(bucket, access_key_id="", secret_access_key="")
         return ArchiveRecord(f"{_BUCKET_SCHEME}{bucket.bucket}/{bucket.prefix}", owner, bucket=bucket)
-    return ArchiveRecord(bucket or settings.default_ledger_archive or NO_LOCATION, owner)
+    if (directory := bucket or settings.default_ledger_archive) is None:
+        raise InvariantError("neither [cluster] ledger_archive nor default_ledger_archive is set")
+    return ArchiveRecord(directory, owner)
 
 
 def get_location_key(record: ArchiveRecord) -> tuple[str, str]:
@@ -170,8 +173,6 @@ async def find_archives_by_key(
 ) -> list[tuple[ShardLayout, LedgerArchive]]:
     """Return the selected archives of the tombstone key in the configured location, of any layout."""
     configured, results = create_archive_record(settings), []
-    if configured.location == NO_LOCATION:
-        return []
     layouts = await _open_layout_index(settings, configured).read_layouts()
     for layout in dict.fromkeys([get_shard_layout(settings.config), *layouts]):
         location = open_location(settings, configured, layout)
@@ -203,12 +204,11 @@ async def find_archives(
     for archive, record in included_archives:
         await finder.add_archive(record, archive, is_own=False, requires_successor=True)
     named_count = len(finder.search.archives)
-    if finder.configured.location != NO_LOCATION:
-        with finder.record_errors(finder.configured):
-            # A cluster that returns to an earlier location has a ledger that is later than the pointer there.
-            trusts_records = is_ledger_continued or not settings.is_restoring
-            await finder.add_configured_archives(requires_successor=not records, trusts_records=trusts_records)
-            await finder.check_other_layouts()
+    with finder.record_errors(finder.configured):
+        # A cluster that returns to an earlier location has a ledger that is later than the pointer there.
+        trusts_records = is_ledger_continued or not settings.is_restoring
+        await finder.add_configured_archives(requires_successor=not records, trusts_records=trusts_records)
+        await finder.check_other_layouts()
     finder.search.located = finder.search.archives[named_count:]
     finder.search.archives.sort(key=lambda archive: archive.version, reverse=True)
     return finder.search
@@ -291,7 +291,7 @@ class _ArchiveFinder:
     async def add_recorded_archive(self, record: ArchiveRecord, *, is_required: bool) -> None:
         """An archive keeps its marker when its files are moved, so it may also be at the configured location."""
         candidates, is_found = [record], False
-        if self.configured.location != NO_LOCATION and not is_same_location(record, self.configured):
+        if not is_same_location(record, self.configured):
             candidates.append(replace(self.configured, owner=record.owner, marker=record.marker))
         for candidate in candidates:
             archive = None

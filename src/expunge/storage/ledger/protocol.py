@@ -93,6 +93,12 @@ class ReadItemRange(BulkRequest[ItemPage], frozen=True):
     quorum_generation: int | None = None
 
 
+class ReadDiskLedger(BulkRequest[ItemPage], frozen=True):
+    """Asks a restoring store for the intact items on its disk with a key above `after_key`, in key order."""
+
+    after_key: str
+
+
 class GetQuorum(Request[Quorum], frozen=True):
     pass
 
