@@ -24,6 +24,7 @@ iteration, individual erasure and ingest job.
 - [The ledger: replication, and keeping it out of the way of object I/O](decisions/ledger-replication.md)
 - [The ledger archive](decisions/ledger-archive.md)
 - [Checking the archive like a replica](decisions/archive-checks.md)
+- [No cluster without an archive, and no disk without its ledger](decisions/required-archive.md)
 - [Tombstones in mapped runs, and a ledger that is ten years old](decisions/tombstone-runs.md)
 - [Tombstones that are verified when they are used](decisions/verified-tombstones.md)
 - [Backup and restore](decisions/backup-and-restore.md)
@@ -180,9 +181,6 @@ iteration, individual erasure and ingest job.
 - [An empty node can join a rehearsal that runs on one of the first five entries of `nodes`](bugs/quorum-empty-node-proposes-rehearsal.md)
 - [An old member does not join a cluster that was restored on new machines](bugs/quorum-old-machine-does-not-join.md)
 - [`quorum resume` is refused beside a rehearsal](bugs/quorum-resume-refused-beside-rehearsal.md)
-- [The merge of an old member's disk ignores its ledger](bugs/restore-ignores-ledger-of-old-member.md)
-- [A restore does not notice that one member has lost only its ledger](bugs/restore-lost-ledger-directory.md)
-- [Without an archive, a second restore of one backup can lower the versions](bugs/restore-twice-lowers-the-epoch.md)
 - [An old record that was corrected before retention was enabled never expires](bugs/retention-earlier-undated-correction.md)
 - [Predictions stop if grantors restart while no leader can commit](bugs/serving-restarted-grantors.md)
 - [A slow prediction request gets 503 under frequent erasures](bugs/serving-slow-request-fails-under-erasures.md)
@@ -481,6 +479,9 @@ iteration, individual erasure and ingest job.
 - [Two restores at once lose records](bugs/restore-two-at-once.md)
 - [The merge of unread data deleted it if its ensemble had been replaced](bugs/restore-unread-data-of-replaced-ensemble.md)
 - [A restore on several machines needs the plug-in of a deleted ensemble](bugs/restore-with-config-needs-deleted-plug-in.md)
+- [The merge of an old member's disk ignores its ledger](bugs/restore-ignores-ledger-of-old-member.md)
+- [A restore does not notice that one member has lost only its ledger](bugs/restore-lost-ledger-directory.md)
+- [Without an archive, a second restore of one backup can lower the versions](bugs/restore-twice-lowers-the-epoch.md)
 - [A clock that jumps ahead expires records early](bugs/retention-clock-jump.md)
 - [Enabling retention deletes records with an unset date](bugs/retention-earlier-unset-date.md)
 - [A served model learns a correction that ingest reported as expired](bugs/retention-expired-correction-is-trained.md)

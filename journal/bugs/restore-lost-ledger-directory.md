@@ -3,7 +3,7 @@
 If one member of three has lost its `ledger` directory but not its disk, `restore --config` runs without `--allow-two-ledgers` (BK13). If another
 member was rolled back too, and there is no ledger archive, an erased user can return. Keep a ledger archive.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -19,7 +19,9 @@ The empty ledger copies those of its peers before the restore asks it, and only 
 
 ## Fix
 
-That fix was the only attempt. A ledger could record that it started empty until it has served a leader, which was not built.
+[Every cluster has an archive](../decisions/required-archive.md), which has every acknowledged erasure, so a restore no longer counts ledgers.
+One that cannot read the archive, or finds a ledger that never had one, needs `--skip-archive-check`. A ledger could instead record that it
+started empty until it has served a leader, which was not built.
 
 ## Cost
 

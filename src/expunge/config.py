@@ -268,7 +268,7 @@ class ClusterConfig(Section, frozen=True):
     allow_plaintext: bool = False
     object_store: Literal["replicated", "s3"] = "replicated"
     s3: S3Config | None = None
-    # A directory, a bucket or "none". If it is not set, `expunge up` has a default and `expunge node` has no archive.
+    # A directory or a bucket. `expunge up` has a default, and `expunge node` requires it.
     ledger_archive: Annotated[str, Meta(min_length=1)] | S3Config | None = None
     # Applies only when the cluster is founded. By default it is 5, if five nodes can have no majority in one zone.
     quorum_size: Literal[3, 5] | None = None

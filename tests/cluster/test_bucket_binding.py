@@ -168,7 +168,8 @@ def test_empty_disks_at_most_of_the_addresses_need_an_adoption(bind_prefix, writ
     name = bind_prefix("c", "abc", "c")
     with pytest.raises(InvalidInputError, match=f"adopt-prefix {name}"):
         bind_prefix("a", "abd", "a", is_restoring=is_restoring)
-    get_json_output("adopt-prefix", name, "--config", write_node_config("abd"), "--data-directory", tmp_path / "a")
+    arguments = ["--config", write_node_config("abd"), "--data-directory", tmp_path / "a", "--skip-archive-check"]
+    get_json_output("adopt-prefix", name, *arguments)
     assert bind_prefix("a", "abd", "a", is_restoring=is_restoring) == name
     with pytest.raises(InvalidInputError, match="belongs to the cluster at"):
         bind_prefix("c", "abc", "c")

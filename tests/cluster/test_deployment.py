@@ -21,7 +21,8 @@ from expunge.cluster.validation import check_machine
 from expunge.config import Quorum
 from expunge.errors import InvalidInputError
 
-NODES = 'nodes = [{name = "a", host = "127.0.0.1"}, {name = "b", host = "127.0.0.2"}]\nsecrets_file = "secrets.json"\nledger_archive = "archive"\n'
+NODE_KEYS = 'secrets_file = "secrets.json"\nledger_archive = "archive"\n'
+NODES = 'nodes = [{name = "a", host = "127.0.0.1"}, {name = "b", host = "127.0.0.2"}]\n' + NODE_KEYS
 
 
 @pytest.fixture
@@ -218,9 +219,7 @@ def test_two_listed_nodes_can_grow_unless_they_founded_the_cluster(
 ):
     def resolve_deployment(names):
         nodes = ", ".join(f'{{name = "{name}", host = "127.0.0.{ord(name)}"}}' for name in names)
-        config_path = write_config(
-            f'[cluster]\nnodes = [{nodes}]\nsecrets_file = "secrets.json"\nledger_archive = "archive"'
-        )
+        config_path = write_config(f"[cluster]\nnodes = [{nodes}]\n{NODE_KEYS}")
         return resolve_node_deployment(tmp_path / "data", config_path, "a")
 
     write_secrets(tmp_path / "secrets.json", generate_secrets())

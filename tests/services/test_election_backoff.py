@@ -44,6 +44,7 @@ async def test_two_controllers_that_resign_do_not_alternate(tmp_path, monkeypatc
             sqlite_path=str(tmp_path / "metadata.sqlite"),
             config=config,
             secrets=SECRETS,
+            default_ledger_archive=str(tmp_path / "archive"),
         )
         controller = server.Controller(settings, Mock(call=AsyncMock(side_effect=UnavailableError("no answer"))))
         controller._check_state = check_state_slowly if node == slow_node else AsyncMock(side_effect=lambda item: item)

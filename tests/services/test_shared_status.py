@@ -33,9 +33,13 @@ async def test_concurrent_status_requests_share_one_status_and_none_gets_an_earl
     store = FaultyStore()
     follower = standby.Standby(settings.config, store, bytes.fromhex(SECRETS.tombstone_key), None)
     state = await follower.take_over(await read_position(store), b"node-0/leader")
-    guard = Mock(
-        archive_client=Mock(is_enabled=False), watch_ledger=AsyncMock(), reservation=None, archived_statuses=[]
-    )
+    guard = Mock(watch_ledger=AsyncMock(), reservation=None, archived_statuses=[])
+
+    async def wait_forever(*arguments):
+        await asyncio.Event().wait()
+
+    monkeypatch.setattr(leadership, "ArchiveSession", lambda _: Mock(execute_command=wait_forever))
+    monkeypatch.setattr(leadership, "wait_for_local_archive_failure", wait_forever)
     monkeypatch.setattr(
         leadership, "ArchiveMonitor", lambda _: Mock(run_checks=AsyncMock(), list_problems=list, is_archive_shared=bool)
     )

@@ -125,7 +125,12 @@ async def test_neither_a_term_nor_a_restore_starts_at_a_damaged_position(damaged
     monkeypatch.setattr(server.Standby, "_decode_entries", Mock())
     config = create_config()
     settings = ProcessSettings(
-        role="controller", node=config.cluster.nodes[0], node_directory=str(tmp_path), config=config, secrets=SECRETS
+        role="controller",
+        node=config.cluster.nodes[0],
+        node_directory=str(tmp_path),
+        config=config,
+        secrets=SECRETS,
+        default_ledger_archive=str(tmp_path / "archive"),
     )
     controller = server.Controller(settings, Mock())
     controller._guard.is_at_rest = False

@@ -1,0 +1,33 @@
+# No cluster without an archive, and no disk without its ledger
+
+## Problem
+
+Three open bugs of 0.7.0 needed a cluster without a ledger archive: [an old member's erasures were ignored](../bugs/restore-ignores-ledger-of-old-member.md),
+[an emptied ledger went unnoticed](../bugs/restore-lost-ledger-directory.md), and [a second restore lowered the epoch](../bugs/restore-twice-lowers-the-epoch.md).
+Such a cluster was easy to get: an upgraded `expunge node` without the key ran without one. It had its own consent flag, its own version
+numbers and its own place for the states of erasures. Nor did `up` say that it had an archive, so a snapshot of the home directory
+included it, and a rollback returned a purged user.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Count the ledgers more exactly, with a marker in one that started empty | Tried on a branch. It fixed two bugs, needed a consent in more restores, and caused three regressions, because each exception needed another. |
+| Require the archive | Chosen. An acknowledgment already waits for it, so it has every acknowledged erasure, and no count of ledgers adds anything. |
+| Warn only if the archive is on the data's device | Rejected. A snapshot of a machine covers several devices, so the absence of the warning would mislead. The sentence is always printed. |
+
+## Rules
+
+1. `node` refuses to start without `ledger_archive`, and `"none"` is refused. A directory of `up` that has stored `"none"` resumes with the default.
+2. A restore reads the ledger of every disk whose records it reads, with no exception for a cluster that has an archive: that archive may
+   be a later one. The store reads the file, because the ledger node of a former member never catches up without its peers.
+3. A ledger with erasures for which no archive is found, as after an upgrade that has not yet started, counts as one whose archive is lost.
+
+Deleted: `--allow-two-ledgers` with its four checks, and the versions from the clock.
+
+## Cost and limits
+
+- An upgrade must add the key, and acknowledgments then wait for the archive.
+- A rollback of the disks together with the archive leaves a state that the cluster really had. No program can tell it from that state.
+- After the loss of every disk and of the archive, nothing knows the last version. The clock used to order two such restores of one backup if no
+  other restore lay between them. It did so only under `"none"`, and never for a lost archive.
