@@ -63,8 +63,9 @@ class Record(Event):
     superseded_index: int | None = None
 
     def get_fields(self) -> dict[str, object]:
-        names = ("user_id", "record_id", "text", "label", "created_at", "revision")
-        return {name: getattr(self, name) for name in names}
+        names = ("user_id", "record_id", "text", "label", "revision")
+        created_at = self.created_at or ("undated" if self.revision else None)
+        return {name: getattr(self, name) for name in names} | {"created_at": created_at}
 
 
 class Erasure(Event):

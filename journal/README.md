@@ -118,6 +118,7 @@ iteration, individual erasure and ingest job.
 - [Several ensembles on one ledger](decisions/ensembles.md)
 - [Revisions](decisions/revisions.md)
 - [Retention](decisions/retention.md)
+- [A correction states its date](decisions/correction-dates.md)
 - [What a build takes from the served ensemble](decisions/build-priority.md)
 
 ## Operations
@@ -168,7 +169,6 @@ iteration, individual erasure and ingest job.
 - [A data file that was copied out of a Delta table imports with its deleted rows](bugs/import-copied-delta-file.md)
 - [An invalid record can be taken for a second header](bugs/import-invalid-row-is-a-header.md)
 - [A quoted CSV file of one user is read as an export of 0.2.0](bugs/import-quoted-file-is-an-old-export.md)
-- [A compact date of ten digits is read as a Unix time](bugs/import-ten-digit-date-is-misread.md)
 - [A single rounded id string in a request is accepted](bugs/ingest-accepts-few-rounded-ids.md)
 - [An unpromoted plug-in that hangs with the GIL keeps a promoted shard out of the vote](bugs/jobs-gil-blocks-ending-job.md)
 - [An unpromoted plug-in that hangs in its constructor delays the promoted retrains](bugs/jobs-hung-constructor.md)
@@ -181,7 +181,6 @@ iteration, individual erasure and ingest job.
 - [An empty node can join a rehearsal that runs on one of the first five entries of `nodes`](bugs/quorum-empty-node-proposes-rehearsal.md)
 - [An old member does not join a cluster that was restored on new machines](bugs/quorum-old-machine-does-not-join.md)
 - [`quorum resume` is refused beside a rehearsal](bugs/quorum-resume-refused-beside-rehearsal.md)
-- [An old record that was corrected before retention was enabled never expires](bugs/retention-earlier-undated-correction.md)
 - [Predictions stop if grantors restart while no leader can commit](bugs/serving-restarted-grantors.md)
 - [A slow prediction request gets 503 under frequent erasures](bugs/serving-slow-request-fails-under-erasures.md)
 - [Without a leader, a restarted predictor waits if the metadata store lacks the active version](bugs/serving-store-lacks-active-version.md)
@@ -300,6 +299,7 @@ iteration, individual erasure and ingest job.
 - [`import job/*` loads the output of an unfinished job](bugs/import-glob-of-unfinished-job.md)
 - [`import job/*` read a directory that `import job` skips](bugs/import-glob-reads-marker-directory.md)
 - [`import` ignores a partition above a plain subdirectory](bugs/import-ignores-partition-above-subdirectory.md)
+- [A row of a JSON file that repeats `user_id` is stored under its last value](bugs/import-json-repeats-user-id.md)
 - [`import --keep-undated` ignores an original in another file](bugs/import-keep-undated-ignores-originals.md)
 - [The memory of `import` grew with the number of files that have Unix times](bugs/import-memory-grows-with-unix-time-files.md)
 - [A word for a missing record id lets one correction remove other records](bugs/import-null-record-ids-supersede.md)
@@ -316,6 +316,7 @@ iteration, individual erasure and ingest job.
 - [An import onto slow disks stores nothing](bugs/import-slow-disks.md)
 - [A text export with an undated correction needs `--keep-undated`](bugs/import-some-exports-need-a-flag.md)
 - [`import` misread ten-digit dates in a large sorted file](bugs/import-sorted-compact-dates.md)
+- [A compact date of ten digits is read as a Unix time](bugs/import-ten-digit-date-is-misread.md)
 - [`import` refused standard UUID bytes because of one block](bugs/import-uuid-block-is-refused.md)
 - [`import --wait` failed with `ingest_token` after it had stored the records](bugs/import-wait-fails-with-ingest-token.md)
 - [Arrow ingest drops later streams and unknown columns](bugs/ingest-arrow-drops-streams-and-columns.md)
@@ -324,6 +325,7 @@ iteration, individual erasure and ingest job.
 - [An Arrow stream with dictionary deltas exhausted a gateway's memory](bugs/ingest-dictionary-deltas-exhaust-memory.md)
 - [A rollback of the metadata to just before an ingest lost the acknowledged batch](bugs/ingest-lost-by-rollback-to-watermark.md)
 - [A date of only digits is read as 1978 or 1799, and retention removes its record](bugs/ingest-misreads-numeric-dates.md)
+- [A record in a request that repeats `user_id` is stored under its last value](bugs/ingest-record-repeats-user-id.md)
 - [Ingest refuses values that data frames and common tools write](bugs/ingest-refuses-ordinary-values.md)
 - [Rounded ids are stored, so an erasure of the real id misses them](bugs/ingest-stores-rounded-ids.md)
 - [A very large `revision` gave 500, and a correction check refused `verbatim_ids`](bugs/inputs-unbounded-preconditions.md)
@@ -483,6 +485,7 @@ iteration, individual erasure and ingest job.
 - [A restore does not notice that one member has lost only its ledger](bugs/restore-lost-ledger-directory.md)
 - [Without an archive, a second restore of one backup can lower the versions](bugs/restore-twice-lowers-the-epoch.md)
 - [A clock that jumps ahead expires records early](bugs/retention-clock-jump.md)
+- [An old record that was corrected before retention was enabled never expires](bugs/retention-earlier-undated-correction.md)
 - [Enabling retention deletes records with an unset date](bugs/retention-earlier-unset-date.md)
 - [A served model learns a correction that ingest reported as expired](bugs/retention-expired-correction-is-trained.md)
 - [An export directly after `confirm-retention` has expired records](bugs/retention-export-after-confirmation.md)

@@ -2,7 +2,7 @@
 
 If the dates of all files fall on fewer than five days and in fewer than ten different hours, `import` reads `1501081842` as the Unix time of 26 July 2017, even if it means 8 January 2015, 18:42. Give `--date-format`.
 
-Status: open.
+Status: fixed. The last section has the outcome; the others describe the earlier releases.
 
 ## Found by
 
@@ -32,3 +32,13 @@ Unix times at an interval of exactly 10,000 s can be refused, and so can a few t
 
 - tests/data/test_compact_dates.py
 - tests/data/test_undetectable_inputs.py::test_compact_date_of_ten_digits_is_read_correctly_or_refused (expected to fail)
+
+## Outcome
+
+The evidence over days and hours is deleted. One number that is both a Unix time and a date without separators, in the order year-month-day, day-month-year or
+month-day-year, now stops the import until `--date-format` says which it is. `--date-format unix` is new. It is a fault of the whole file, because `--rejects-file` would otherwise drop
+a few valid rows, or keep the misread ones.
+
+Requiring the flag for every number of ten digits was the alternative. It is more predictable, but breaks every program with Unix seconds at the upgrade. Of 100,000 random seconds in each year,
+3.9% are ambiguous in 2020, 1.6% in 2021, 1.4% in 2023, 4.0% in 2024, 5.5% in 2027 and 5.4% in 2030, and none in 2022, 2025, 2026, 2028 or 2029. So a recurring import without the flag can pass for years and
+then be refused, which the manual says. Milliseconds and finer units are never ambiguous. See `tests/files/readers/test_compact_dates.py`.

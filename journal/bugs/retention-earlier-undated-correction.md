@@ -2,7 +2,7 @@
 
 Without retention, a correction that omits `created_at` is stored undated, so a later `max_age_days` never expires it. Send the date with each correction.
 
-Status: open.
+Status: fixed. The last section has the outcome; the others describe the earlier releases.
 
 ## Found by
 
@@ -38,3 +38,7 @@ None.
 ## Tests
 
 - tests/system/test_retention_dates.py::test_old_record_that_was_corrected_without_a_date_expires (expected to fail)
+
+## Outcome
+
+[A correction now states its date](../decisions/correction-dates.md), or is refused, with or without retention. See `tests/data/records/test_correction_dates.py` and `tests/system/test_retention_dates.py`.

@@ -69,16 +69,12 @@ class RecordKey(Struct, frozen=True, forbid_unknown_fields=True):
     record_id: str | int
 
 
-class CorrectionCheckBody(Struct, frozen=True, forbid_unknown_fields=True):
-    records: Annotated[tuple[RecordKey, ...], Meta(max_length=MAX_INGEST_RECORDS)]
-    # Every body with ids takes this field. The check refuses no spelling.
-    verbatim_ids: bool | None = None
+class IngestRules(Struct, frozen=True):
+    """The settings besides the specification that decide whether a record is valid."""
 
-
-class CorrectionCheck(Struct, frozen=True):
+    user_id_pattern: str | None
+    # If true, a date before 1970-01-02 is refused.
     has_retention: bool
-    # The indexes of the request's records whose correction needs a date, because they are neither stored nor erased.
-    missing_indexes: list[int]
 
 
 class ErasureBody(Struct, frozen=True, forbid_unknown_fields=True):

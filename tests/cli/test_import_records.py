@@ -6,14 +6,13 @@ import os
 from contextlib import nullcontext
 from datetime import UTC, datetime
 from pathlib import Path
-from types import SimpleNamespace
 from uuid import UUID
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from expunge.api import IngestResult
+from expunge.api import IngestResult, IngestRules
 from expunge.cli.bulk_ingest import send_tables
 from expunge.cli.commands import import_records
 from expunge.cli.commands.export import write_user_records
@@ -31,6 +30,13 @@ class RecordingClient:
         self.tables: list[pa.Table] = []
         self.awaited_batch_numbers: list[int] = []
         self.is_available = True
+        self.rules = IngestRules(user_id_pattern=None, has_retention=False)
+
+    def get_ingest_rules(self) -> IngestRules:
+        return self.rules
+
+    def search_conflicts(self, user_id: str, verbatim_ids: bool) -> list[str]:
+        return []
 
     def get_specification(self) -> TrainingSpecification:
         return TrainingSpecification()
@@ -143,23 +149,20 @@ def test_ambiguous_underscore_directory_is_refused(client, capsys):
     assert len(pa.concat_tables(client.tables)) == 2
 
 
-def enable_retention(client, monkeypatch):
-    monkeypatch.setattr(import_records, "count_conflicts", lambda client, tables: 0)
-    client.check_corrections = lambda keys: SimpleNamespace(has_retention=True, missing_indexes=range(len(keys)))
-
-
-def test_keep_undated_takes_the_date_of_an_original_in_another_file(client, monkeypatch):
-    enable_retention(client, monkeypatch)
+@pytest.mark.parametrize("has_retention", [False, True])
+def test_correction_without_a_date_sends_nothing_even_beside_its_original(client, capsys, has_retention):
+    client.rules = IngestRules(None, has_retention)
     header = "user_id,record_id,text,label,revision,created_at\n"
-    Path("corrections.csv").write_text(f"{header}u1,orphan,edited,1,1,\nu1,old,edited,1,1,\n")
     Path("messages.csv").write_text(f"{header}u1,old,hi,0,0,2020-01-01\n")
-    assert run_command(["import", "corrections.csv", "messages.csv", "--keep-undated"]) == 0
-    rows, date = (
-        pa.concat_tables(client.tables, promote_options="default").to_pylist(),
-        datetime(2020, 1, 1, tzinfo=UTC),
-    )
-    expected_rows = [("old", "edited", date), ("old", "hi", date), ("orphan", "edited", None)]
-    assert sorted((row["record_id"], row["text"], row["created_at"]) for row in rows) == expected_rows
+    Path("corrections.csv").write_text(f"{header}u1,orphan,edited,1,1,undated\nu1,old,edited,1,1,\n")
+    assert run_command(["import", "messages.csv", "corrections.csv"]) == 1
+    assert "line 3, field created_at: must be a date" in capsys.readouterr().err and client.tables == []
+
+
+def test_id_outside_the_pattern_of_the_cluster_sends_nothing(client, capsys):
+    client.rules = IngestRules("a", False)
+    assert run_command(["import", "valid.csv", "--verbatim-ids"]) == 1
+    assert "line 3, field user_id: the id does not match" in capsys.readouterr().err and client.tables == []
 
 
 def export_corrections(path, record_id):
@@ -176,24 +179,19 @@ def export_corrections(path, record_id):
 
 
 @pytest.mark.parametrize("record_id", ["m1", "007", "@m1"])
-@pytest.mark.parametrize("name", ["u1.csv", "u1.json", "u1.jsonl"])
-def test_text_export_with_an_undated_correction_needs_no_flag(client, monkeypatch, capsys, name, record_id):
-    enable_retention(client, monkeypatch)
+@pytest.mark.parametrize("name", ["u1.csv", "u1.json", "u1.jsonl", "u1.parquet"])
+def test_export_with_an_undated_correction_needs_no_flag(client, capsys, name, record_id):
     table = export_corrections(Path(name), record_id)
     assert run_command(["import", name, "--json"]) == 0
     assert json.loads(capsys.readouterr().out)["ignored_columns"] == []
     assert pa.concat_tables(client.tables, promote_options="default").to_pylist() == table.to_pylist()
-    assert [b"keep_undated" in item.schema.metadata for item in client.tables] == [False, True]
+    assert all(b"keep_undated" in item.schema.metadata for item in client.tables)
 
 
-@pytest.mark.parametrize("edit", [{"record_id": "other"}, {"record_id": "dated", "undated_record_id": None}])
-def test_export_that_is_edited_into_the_undated_correction_of_another_record_is_refused(
-    client, monkeypatch, capsys, edit
-):
-    enable_retention(client, monkeypatch)
+def test_export_that_is_edited_into_a_correction_without_a_date_is_refused(client, capsys):
     export_corrections(path := Path("u1.json"), "m1")
     marked_row = json.loads(path.read_text())[-1]
-    path.write_text(json.dumps([marked_row, marked_row | edit]))
+    path.write_text(json.dumps([marked_row, marked_row | {"record_id": "dated", "created_at": None}]))
     assert run_command(["import", "u1.json"]) == 1
     assert "row 2, field created_at" in capsys.readouterr().err and client.tables == []
 

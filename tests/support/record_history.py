@@ -36,8 +36,8 @@ class RecordHistory:
         keys = [get_record_key(record) for record in self.generator.choices(self.sent_records, k=count)]
         return [self._create_record(*key, self.generator.randrange(4)) for key in keys]
 
-    def create_inheriting_corrections(self, count: int) -> list[Record]:
-        """Return corrections of remaining records without a date. Under retention, each gets its record's earliest."""
+    def create_corrections_of_remaining_records(self, count: int) -> list[Record]:
+        """Return corrections that each keep the earliest date of their record."""
         dated_records = [record for record in self.list_remaining_records() if record["created_at"]]
         dated_records.sort(key=lambda record: record["created_at"], reverse=True)
         originals = {get_record_key(record): record for record in dated_records}
@@ -45,7 +45,7 @@ class RecordHistory:
         for key in self.generator.sample(sorted(originals), min(count, len(originals))):
             record = self._create_record(*key, originals[key]["revision"] + 1)
             record["created_at"] = originals[key]["created_at"]
-            corrections.append(record | {"created_at": None})
+            corrections.append(record)
         return corrections
 
     def create_erasure(self) -> Target:

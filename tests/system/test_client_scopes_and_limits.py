@@ -2,16 +2,13 @@
 
 import asyncio
 import contextlib
-import json
 import threading
 from datetime import UTC, datetime
 
-from expunge import AsyncClient, Client
-from expunge.api import RecordKey
+from expunge import AsyncClient
 from expunge.client.gateways import MAX_CONCURRENT_CALLS
 from tests.support.commands import run_expunge
 from tests.support.garage import format_s3_config
-from tests.support.machines import REPOSITORY_DIRECTORY
 from tests.support.system import create_config
 from tests.support.waiting import WAIT_SECONDS
 
@@ -65,22 +62,6 @@ def test_import_with_wait_and_ingest_token_succeeds_or_stores_nothing(start_clus
     )
     with cluster.create_client() as client:
         assert result.returncode == 0 or client.preview_erasure(["u1"]).total_matched_records == 0, result.stderr
-
-
-def test_correction_check_hides_erased_users_or_the_token_table_states_it(start_cluster):
-    cluster = start_cluster(create_config(extra="[retention]\nmax_age_days = 365\n"), node_count=1)
-    description = cluster.read_description()
-    with cluster.create_client() as client:
-        client.ingest(create_user_records(["stored", "erased"]))
-        client.erase(["erased"])
-    with Client(description.gateway_urls, description.ingest_token) as client:
-        check = client.check_corrections([RecordKey("stored", "unknown"), RecordKey("erased", "unknown")])
-    lines = (REPOSITORY_DIRECTORY / "docs" / "deployment.md").read_text().splitlines()
-    token_row = next(line for line in lines if line.startswith("| `ingest_token`"))
-    assert check.missing_indexes == [0, 1] or "erased" in token_row
-    (log_path,) = cluster.data_directory.glob("*/logs/gateway.log")
-    (entry,) = (json.loads(line) for line in log_path.read_text().splitlines() if "checked whether records" in line)
-    assert (entry["token_scope"], entry["record_count"]) == ("ingest", 2)
 
 
 def test_user_export_reports_records_under_a_damaged_spelling(start_cluster, tmp_path):

@@ -92,8 +92,3 @@ def test_precondition_above_64_bits_is_refused(cluster, method, path):
     description = cluster.read_description()
     reply = send_request(description.gateway_urls[0], method, f"{path}={2**64}", description.token)
     assert reply.status == 400 and path.partition("?")[2] in reply.body["error"]
-
-
-def test_correction_check_takes_verbatim_ids(cluster):
-    body = {"records": [{"user_id": "7.0", "record_id": "r1"}], "verbatim_ids": True}
-    assert post_body(cluster, "/v1/correction-checks", body).status == 200

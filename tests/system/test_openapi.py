@@ -25,7 +25,6 @@ EXAMPLE_BODIES = {
     "create_ensemble": SECOND_CONFIG,
     "create_erasure": {"user_ids": ["u0"]},
     "ingest_records": {"records": [{"user_id": "u0", "text": "suppressed", "label": 1}]},
-    "check_corrections": {"records": [{"user_id": "u1", "record_id": "m1"}]},
     "create_receipt": {"user_id": "u0", "check_version": 1},
     "create_user_receipts": {"user_ids": ["u0", "u1"]},
     "confirm_retention": {"max_age_days": 36500},

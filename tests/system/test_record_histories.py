@@ -3,7 +3,6 @@
 Set EXPUNGE_HISTORY_SEEDS, such as to "1,2,3", to run other histories.
 """
 
-import contextlib
 import os
 import re
 import shutil
@@ -16,7 +15,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from expunge.cluster.archive_location import TEMPORARY_ARCHIVE_NAME
-from expunge.errors import ConflictError, EnsembleBusyError, InvalidInputError
+from expunge.errors import ConflictError, InvalidInputError
 from tests.support.commands import get_json_output
 from tests.support.disks import read_files, replace_directory
 from tests.support.ensembles import TEXTS, check_ensembles
@@ -50,7 +49,6 @@ class HistoryDriver:
     def __init__(self, cluster, seed, directory):
         self.cluster, self.directory = cluster, directory
         days = range(get_current_day() - 480, get_current_day())
-        # The date of an undated correction depends on what is stored, so `change_records` sends those separately.
         self.history = RecordHistory(seed, days, user_count=60, has_undated_corrections=False)
         self.generator = self.history.generator
         self.max_age_days = INITIAL_MAX_AGE_DAYS
@@ -77,13 +75,7 @@ class HistoryDriver:
         for part in (records[:50], records[50:]):
             result = client.ingest(part)
             assert result.accepted + result.suppressed + result.expired == len(part)
-        corrections = history.create_inheriting_corrections(10)
-
-        def send_corrections():
-            with contextlib.suppress(EnsembleBusyError):  # After a restore, the originals may still be being copied.
-                return client.ingest(corrections)
-
-        assert wait_until(send_corrections).undated == 0
+        assert client.ingest(history.create_corrections_of_remaining_records(10)).undated == 0
         known_targets = set(history.erased_targets)
         while (target := history.create_erasure()) in known_targets:
             pass
@@ -243,7 +235,7 @@ def create_correction(record_id, revision=1, **fields):
     } | fields
 
 
-def test_correction_without_a_date_keeps_the_date_of_its_record_under_retention(start_cluster, tmp_path):
+def test_correction_states_the_date_of_its_record_under_retention(start_cluster, tmp_path):
     cluster, path = start_cluster(create_retention_config(100), node_count=1), tmp_path / "records.csv"
     connection, now = ("--data-directory", cluster.data_directory), datetime.now(UTC)
     dates = {"dated": now - timedelta(50), "undated": None, "expired": now - timedelta(200), "erased": now}
@@ -256,14 +248,22 @@ def test_correction_without_a_date_keeps_the_date_of_its_record_under_retention(
     with cluster.create_client() as client:
         client.ingest(create_correction(record_id, 0, created_at=date) for record_id, date in dates.items())
         client.erase(records=[{"user_id": "u1", "record_id": "erased"}], wait="retrained")
-        result = client.ingest(map(create_correction, ["undated", "erased", "dated"]))
+        result = client.ingest(
+            create_correction(name, created_at=dates[name] or "undated") for name in ("undated", "erased", "dated")
+        )
         assert (result.accepted, result.suppressed, result.undated) == (2, 1, 1)
         assert list_stored_records() == {("dated", 1, dates["dated"]), ("undated", 1, None)}
         for unset_date in ("0001-01-01T00:00:00Z", "1753-01-01", "1970-01-01T00:00:00-08:00"):
             with pytest.raises(InvalidInputError, match="record 1, field created_at: is before 1970-01-02"):
-                client.ingest([create_correction("undated", 2), create_correction("dated", 2, created_at=unset_date)])
+                client.ingest(
+                    [
+                        create_correction("undated", 2, created_at="undated"),
+                        create_correction("new", 0, created_at=unset_date),
+                    ]
+                )
     path.write_text(
-        f"user_id,record_id,revision,text,label,created_at\nu1,dated,2,a,0,\nu1,new,3,a,0,\nu1,new,0,b,0,{now}"
+        f"user_id,record_id,revision,text,label,created_at\nu1,dated,2,a,0,{dates['dated']}\n"
+        f"u1,new,3,a,0,{now}\nu1,new,0,b,0,{now}"
     )
     get_json_output("import", path, *connection)
     # The cutoff outlives the setting.
@@ -272,12 +272,15 @@ def test_correction_without_a_date_keeps_the_date_of_its_record_under_retention(
             cluster.stop()
             cluster.config_text = config_text
             cluster.start()
-        with cluster.create_client() as client, pytest.raises(InvalidInputError, match="may have expired"):
-            client.ingest([create_correction("expired")])
+        with cluster.create_client() as client:
+            with pytest.raises(InvalidInputError, match="would otherwise never expire"):
+                client.ingest([create_correction("expired")])
+            with pytest.raises(InvalidInputError, match="is before 1970-01-02"):
+                client.ingest([create_correction("new", 0, created_at="0001-01-01T00:00:00Z")])
     expected_records = {("dated", 2, dates["dated"]), ("undated", 1, None), ("new", 3, now)}
     assert list_stored_records() == expected_records
 
-    # A new cluster has no original of the undated correction. Only an export says that it has no date.
+    # An export says that its undated correction has no date.
     get_json_output("export", "--user-id", "u1", "--output", path, *connection)
     cluster.stop()
     connection = "--data-directory", start_cluster(create_retention_config(100), node_count=1).data_directory
@@ -285,9 +288,11 @@ def test_correction_without_a_date_keeps_the_date_of_its_record_under_retention(
     get_json_output("import", tmp_path / "export.parquet", tmp_path / "other.csv", *connection)
     expected_records.add(("plain", 0, None))
     assert list_stored_records() == expected_records
-    path.write_text(path.read_text().replace('"undated"', '"other"', 1))
-    assert "--keep-undated" in get_json_output("import", path, *connection, expected_status=1)["error"]
-    get_json_output("import", path, "--keep-undated", *connection)
+    content = path.read_text().replace('"undated"', '"other"', 1)
+    path.write_text(content.replace('"undated"', '""'))
+    assert "the word undated" in get_json_output("import", path, *connection, expected_status=1)["error"]
+    path.write_text(content)
+    get_json_output("import", path, *connection)
     assert list_stored_records() == expected_records | {("other", 1, None)}
 
 
@@ -308,9 +313,10 @@ def test_import_finds_the_rows_that_retention_refuses_before_it_sends_any(start_
         rows = pq.read_table(tmp_path / "export.parquet").to_pylist()
         return {(row["record_id"], row["revision"], row["created_at"]) for row in rows}
 
-    valid_rows = [f"{record_id},1," for record_id in ("stored", "erased", "dated", "undated", "expired")]
+    valid_rows = [f"{record_id},1,{now}" for record_id in ("stored", "erased", "dated")]
+    valid_rows += ["undated,1,undated", f"expired,1,{now - timedelta(200)}"]
     valid_rows += [f"dated,0,{now}", "undated,0,", f"expired,0,{now - timedelta(200)}"]
-    refusals = {"unset,0,1970-01-01 00:00:00": "is before 1970-01-02", "unset,1,": "is required under retention"}
+    refusals = {"unset,0,1970-01-01 00:00:00": "is before 1970-01-02", "unset,1,": "must be a date"}
     for row, reason in refusals.items():
         write_rows([*valid_rows, row])
         for flags in (["--dry-run"], []):

@@ -16,16 +16,15 @@ from expunge.api import (
     DEFER_ID_SEARCH_HEADER,
     AuditResult,
     ClusterStatus,
-    CorrectionCheck,
     DeferredIdSearch,
     EnsembleList,
     EnsembleStatus,
     ErasureInfo,
     IngestResult,
+    IngestRules,
     Prediction,
     Promotion,
     QuorumStatus,
-    RecordKey,
     RecoveryAcceptance,
     RecoveryReport,
     RetentionStatus,
@@ -252,10 +251,9 @@ class AsyncClient:
         request = HttpRequest("POST", "/v1/records", bytes(data), {"Content-Type": ARROW_CONTENT_TYPE})
         return decode_reply(await self._gateways.call_long_running(request), IngestResult)
 
-    async def check_corrections(self, records: Sequence[RecordKey]) -> CorrectionCheck:
-        """Return whether retention applies, and which of `records` it would not let a correction leave undated."""
-        request = HttpRequest("POST", "/v1/correction-checks", encode_json({"records": records}, "records"))
-        return decode_reply(await self._gateways.call_long_running(request), CorrectionCheck)
+    async def get_ingest_rules(self) -> IngestRules:
+        """Return the settings besides the specification that decide whether a record is valid."""
+        return decode_reply(await self._gateways.call(HttpRequest("GET", "/v1/ingest-rules")), IngestRules)
 
     async def erase(
         self,

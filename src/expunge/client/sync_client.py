@@ -216,7 +216,7 @@ class Client:
         return self._get_results_encoded(erasure_id, encode_user_ids(user_ids, verbatim_ids))
 
     ingest_arrow = create_blocking_method(AsyncClient.ingest_arrow)
-    check_corrections = create_blocking_method(AsyncClient.check_corrections)
+    get_ingest_rules = create_blocking_method(AsyncClient.get_ingest_rules)
     normalize_user_ids = create_blocking_method(AsyncClient.normalize_user_ids)
     find_damaged_ids = create_blocking_method(AsyncClient.find_damaged_ids)
     get_receipt = create_blocking_method(AsyncClient.get_receipt)

@@ -32,7 +32,7 @@ class RecordMapping:
     date_order: DateOrder | None = None
     """How to read a date such as 01/02/2024."""
     date_format: str | None = None
-    """A strptime pattern for dates in an unusual spelling."""
+    """A strptime pattern for dates in an unusual spelling, or unix if numbers are Unix times."""
     format: FileFormat | None = None
     """The file format, if the extension does not name it."""
     encoding: str = "utf-8"

@@ -43,7 +43,7 @@ def test_files_have_revisions(file_format, column, tmp_path):
 
 
 def test_json_and_arrow_bodies_agree():
-    records = [RECORD | {"revision": revision} for revision in REVISIONS]
+    records = [RECORD | {"revision": revision, "created_at": "undated"} for revision in REVISIONS]
     table = decode_json_records(msgspec.json.encode({"records": records}), ENSEMBLE)
     assert get_revisions(table).tolist() == EXPECTED_REVISIONS
     assert decode_arrow_records(bytes(encode_arrow_records(pa.Table.from_pylist(records))), ENSEMBLE) == table

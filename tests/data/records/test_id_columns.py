@@ -34,7 +34,7 @@ def read_csv_ids(directory, field, ids):
 @pytest.mark.parametrize("entry_point", ENTRY_POINTS)
 @pytest.mark.parametrize("word", ["null", "None", "nan", "NA", "NaT", "undefined"])
 def test_correction_with_a_null_word_as_record_id_is_refused(entry_point, word, tmp_path):
-    records = [RECORD | {"record_id": word, "revision": 1}]
+    records = [RECORD | {"record_id": word, "revision": 1, "created_at": "2024-02-01"}]
     with pytest.raises(InvalidInputError, match="field record_id: the id is a word for a missing value"):
         decode_records(entry_point, records, tmp_path)
     assert decode_records(entry_point, records, tmp_path, verbatim_ids=True)["record_id"].to_pylist() == [word]

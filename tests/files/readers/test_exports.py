@@ -85,7 +85,7 @@ def test_int96_dates_do_not_overflow_and_only_an_import_refuses_future_ones(tmp_
     table = pa.Table.from_pylist([RECORD | {"created_at": date} for date in dates])
     pq.write_table(table, path, use_deprecated_int96_timestamps=True, store_schema=False)
     assert read_rows(path, ["created_at"]) == [(date,) for date in dates]
-    (block,) = read_blocks(path, ENSEMBLE, RecordMapping(), refuses_future_dates=True)
+    (block,) = read_blocks(path, ENSEMBLE, RecordMapping(), is_ingest=True)
     assert [(row.position, row.field) for row in block.rejected_rows] == [(3, "created_at")]
 
 

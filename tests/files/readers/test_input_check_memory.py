@@ -6,7 +6,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from expunge.config import EnsembleConfig
-from expunge.files.readers.files import read_records
+from expunge.files.readers import RecordMapping, read_records
 
 FILE_COUNT = 10
 MAX_BYTES_PER_FILE = 100_000
@@ -20,7 +20,10 @@ def test_memory_does_not_grow_with_the_file_count(tmp_path):
         pq.write_table(table, tmp_path / f"part-{index}.parquet")
     tracemalloc.start()
     try:
-        sizes = [tracemalloc.get_traced_memory()[0] for _ in read_records(tmp_path, EnsembleConfig())]
+        sizes = [
+            tracemalloc.get_traced_memory()[0]
+            for _ in read_records(tmp_path, EnsembleConfig(), RecordMapping(date_format="unix"))
+        ]
     finally:
         tracemalloc.stop()
     assert sizes[-1] - sizes[1] < MAX_BYTES_PER_FILE * FILE_COUNT

@@ -1,5 +1,7 @@
 """A date is stored as the time that it names, or is refused."""
 
+import itertools
+import re
 from datetime import UTC, datetime
 
 import pytest
@@ -36,6 +38,15 @@ def test_other_spelling_is_read_from_a_file_and_refused_in_a_request(text, expec
     for request_format in REQUEST_FORMATS:
         with pytest.raises(InvalidInputError, match="RFC 3339"):
             decode_date(request_format, text, tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("entry_points", "markers"), [(REQUEST_FORMATS, ["NULL", "NaT", "\\N", ""]), (ENTRY_POINTS, ["<nil>", "undefined"])]
+)
+def test_error_names_a_null_marker(entry_points, markers, tmp_path):
+    for entry_point, marker in itertools.product(entry_points, markers):
+        with pytest.raises(InvalidInputError, match=re.escape(f'is "{marker}", a marker of a missing value')):
+            decode_date(entry_point, marker, tmp_path)
 
 
 @pytest.mark.parametrize("entry_point", ENTRY_POINTS)

@@ -1,7 +1,6 @@
 """Open bugs: inputs that are misread because they are also valid under another reading."""
 
 import contextlib
-from datetime import UTC, datetime
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -31,13 +30,6 @@ def test_request_with_one_rounded_id_string_is_refused(tmp_path):
     records = [RECORD | {"user_id": "1234567890123450000"}]
     with contextlib.suppress(InvalidInputError):
         assert len(decode_records("json", records, tmp_path)) == 0
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/import-ten-digit-date-is-misread.md")
-def test_compact_date_of_ten_digits_is_read_correctly_or_refused(tmp_path):
-    with contextlib.suppress(InvalidInputError):
-        records = decode_records("csv", [RECORD | {"created_at": "1501081842"}], tmp_path)
-        assert records["created_at"].to_pylist() == [datetime(2015, 1, 8, 18, 42, tzinfo=UTC)]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/import-quoted-file-is-an-old-export.md")

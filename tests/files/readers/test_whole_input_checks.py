@@ -98,6 +98,17 @@ def test_null_word_is_compared_with_the_ids_of_the_whole_file(tmp_path, row_grou
         read_column(path, "user_id")
 
 
+@pytest.mark.parametrize("other_key", ["", ',"score":0.5'], ids=["arrow_parser", "msgspec_parser"])
+def test_exact_json_number_in_another_file_shows_that_no_id_is_rounded(tmp_path, other_key):
+    # The first is a multiple of 256, and so a double.
+    user_ids = ["1515402039390240768", "1514982605316030471"]
+    for index, user_id in enumerate(user_ids):
+        (tmp_path / f"part-{index}.json").write_text(f'{{"user_id":{user_id},"text":"hi","label":0{other_key}}}')
+    assert read_column(tmp_path, "user_id") == user_ids
+    with pytest.raises(InvalidInputError, match=r"line 1, field user_id: .* may be rounded"):
+        read_column(tmp_path / "part-0.json", "user_id")
+
+
 def test_entries_of_an_unfinished_job_are_refused(tmp_path):
     (tmp_path / "_temporary").mkdir()
     for name in ("part-00000.csv", "_temporary/part-00001.csv"):

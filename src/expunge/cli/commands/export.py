@@ -2,7 +2,6 @@
 
 import functools
 import io
-import itertools
 import tempfile
 from pathlib import Path
 from typing import Annotated, BinaryIO
@@ -18,7 +17,7 @@ from expunge.cli.private_file import create_private_file
 from expunge.cli.user_results import write_csv
 from expunge.client.sync_client import Client
 from expunge.data.kernels.parallel import map_in_threads
-from expunge.data.records.retention_dates import KEEP_UNDATED_METADATA, UNDATED_COLUMN, match_undated_corrections
+from expunge.data.records.dates import KEEP_UNDATED_METADATA, UNDATED
 from expunge.data.records.schema import REVISION_FIELD, add_revision_column, get_record_schema
 from expunge.data.records.spreadsheet_cells import APOSTROPHE_ESCAPE, ESCAPE_COLUMN
 from expunge.errors import InvalidInputError
@@ -60,15 +59,16 @@ def write_user_records(table: pa.Table, path: Path, suffix: str) -> None:
     if suffix not in USER_TEXT_SUFFIXES:
         pq.write_table(table.replace_schema_metadata(KEEP_UNDATED_METADATA), path)
         return
-    rows, is_undated = table.to_pylist(), match_undated_corrections(table)
-    for row in itertools.compress(rows, is_undated):
-        row[UNDATED_COLUMN] = row["record_id"]
+    rows = table.to_pylist()
+    for row in rows:
+        if row["revision"] and row["created_at"] is None:
+            row["created_at"] = UNDATED
     if suffix == ".json":
         path.write_bytes(msgspec.json.format(msgspec.json.encode(rows)) + b"\n")
     elif suffix == ".jsonl":
         path.write_bytes(msgspec.json.Encoder().encode_lines(rows))
     else:
-        names = [*table.column_names, UNDATED_COLUMN] if is_undated.any() else table.column_names
+        names = table.column_names
         write_csv(path, [*names, ESCAPE_COLUMN], ([*map(row.get, names), APOSTROPHE_ESCAPE] for row in rows))
 
 

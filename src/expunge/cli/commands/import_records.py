@@ -1,6 +1,5 @@
 """`expunge import`. It reads every file twice: nothing is sent until the first pass has validated all rows."""
 
-import itertools
 import stat
 from collections.abc import Iterator
 from contextlib import ExitStack
@@ -19,6 +18,8 @@ from expunge.cli.output import create_progress, print_result
 from expunge.cli.private_file import create_private_file
 from expunge.cli.rejects_file import RejectsWriter
 from expunge.client.sync_client import Client
+from expunge.data.records.arrow_records import VERBATIM_METADATA
+from expunge.data.records.dates import KEEP_UNDATED_METADATA
 from expunge.data.records.schema import concatenate_records
 from expunge.errors import ExpungeError, ForbiddenError, InvalidInputError, UnavailableError
 from expunge.files.readers.datasets import list_record_files, list_skipped_files
@@ -58,7 +59,6 @@ def run_import_records(
     wait: bool = False,
     dry_run: bool = False,
     rejects_file: Path | None = None,
-    keep_undated: bool = False,
     file_options: FileOptions | None = None,
     connection: ConnectionOptions = DEFAULT_CONNECTION,
     json: bool = False,
@@ -76,8 +76,6 @@ def run_import_records(
         Validate and count the records, and send nothing.
     rejects_file
         Write invalid rows to this CSV file, and load the valid ones. Erasures do not reach this file.
-    keep_undated
-        Under retention, load corrections that have neither a date nor an original, as a Parquet export does by itself.
     json
         Print the result as JSON.
     """
@@ -88,24 +86,16 @@ def run_import_records(
         raise InvalidInputError(f"--rejects-file {rejects_file} is also an input file")
     skipped_files = tuple(str(path) for argument in files for path in list_skipped_files(argument))
     with open_client(connection) as client, create_progress() as progress:
-        source = ImportSource(client, paths, client.get_specification().ensemble, mapping, keep_undated)
+        source = ImportSource(client, paths, mapping)
         if wait:
             check_status_scope(client)
-
-        def validate_source() -> ImportResult:
-            result = ImportResult(is_dry_run=dry_run, skipped_files=skipped_files)
-            with ExitStack() as stack:
-                rejects = None
-                if rejects_file:
-                    path = stack.enter_context(create_private_file(rejects_file))
-                    rejects = RejectsWriter(stack.enter_context(path.open("w", encoding="utf-8-sig", newline="")))
-                validate_files(source, rejects, result, progress)
-            return result
-
-        result = validate_source()
-        if not source.search_originals():
-            # Only now is it known which corrections are invalid.
-            result = validate_source()
+        result = ImportResult(is_dry_run=dry_run, skipped_files=skipped_files)
+        with ExitStack() as stack:
+            rejects = None
+            if rejects_file:
+                path = stack.enter_context(create_private_file(rejects_file))
+                rejects = RejectsWriter(stack.enter_context(path.open("w", encoding="utf-8-sig", newline="")))
+            validate_files(source, rejects, result, progress)
         if not result.record_count:
             advice = f"; all {result.rejected:,} rows are in {rejects_file}" if result.rejected else ""
             raise InvalidInputError(f"the files hold no valid record{advice}")
@@ -163,7 +153,6 @@ def validate_files(
                     f"{path}: {block.describe_rejection(block.rejected_rows[0])}. Nothing was imported. "
                     "To list all invalid rows and import the others, give --rejects-file FILE."
                 )
-            source.check_corrections(path, block)
             result.record_count += len(block.records)
             result.positive_count += pc.sum(block.records["label"], min_count=0).as_py()
             if not source.ensemble.feature_count:
@@ -184,15 +173,15 @@ def send_records(
     result: ImportResult,
     progress: Progress,
 ) -> None:
-    def read_valid_records(keeps_undated: bool) -> Iterator[pa.Table]:
-        yield from source.read_request_tables(keeps_undated=keeps_undated)
+    def read_valid_records() -> Iterator[pa.Table]:
+        # The ids and dates are checked. A gateway sees other groups of rows, and no spelling of a date.
+        for records in source.read_records():
+            yield records.replace_schema_metadata(VERBATIM_METADATA | KEEP_UNDATED_METADATA)
         check_files_unchanged(file_states)
 
     task = progress.add_task("Sending", total=result.record_count)
-    # Schema metadata applies to a whole request, so the two kinds of records share none.
-    reply_streams = (send_tables(client, read_valid_records(keeps_undated)) for keeps_undated in (False, True))
     try:
-        for reply in itertools.chain.from_iterable(reply_streams):
+        for reply in send_tables(client, read_valid_records()):
             result.accepted += reply.accepted
             result.suppressed += reply.suppressed
             result.expired += reply.expired

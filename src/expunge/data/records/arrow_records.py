@@ -15,6 +15,7 @@ import pyarrow as pa
 from expunge.api import MAX_ARROW_BODY_BYTES
 from expunge.config import EnsembleConfig
 from expunge.data.records.column_types import BINARY_TYPES, UUID_BYTES_TYPE, decode_dictionary
+from expunge.data.records.dates import KEEP_UNDATED_METADATA
 from expunge.data.records.pandas_indexes import UNNAMED_INDEX_COLUMN, list_range_index_names
 from expunge.data.records.schema import (
     ID_FIELDS,
@@ -68,10 +69,14 @@ class ArrowBody:
         with _translate_arrow_errors():
             _check_messages(body)
             self._schema, self.decoded_bytes = _check_record_columns(body, ensemble)
-            self.metadata: dict[bytes, bytes] = pa.ipc.open_stream(body).schema.metadata or {}
+            self._metadata: dict[bytes, bytes] = pa.ipc.open_stream(body).schema.metadata or {}
 
     def decode_records(self) -> pa.Table:
-        checks = RecordChecks(VERBATIM_METADATA.items() <= self.metadata.items(), refuses_future_dates=True)
+        checks = RecordChecks(
+            verbatim_ids=VERBATIM_METADATA.items() <= self._metadata.items(),
+            is_ingest=True,
+            keeps_undated=KEEP_UNDATED_METADATA.items() <= self._metadata.items(),
+        )
         with _translate_arrow_errors():
             batches = [
                 pa.record_batch([decode_dictionary(batch[name]) for name in self._schema.names], schema=self._schema)

@@ -13,7 +13,7 @@ from expunge.config import EnsembleConfig
 from expunge.data.kernels.columns import get_contiguous_array
 from expunge.data.records.id_columns import find_rounded_ids
 from expunge.data.records.json_limits import check_value_count
-from expunge.data.records.json_strings import decode_replacing_surrogates
+from expunge.data.records.json_strings import REPEATED_KEY_REASON, decode_replacing_surrogates, find_repeated_key
 from expunge.data.records.rounded_ids import ROUNDED_COLUMN_REASON, ROUNDED_INTEGER_REASON, find_rounded_integers
 from expunge.data.records.schema import (
     ID_FIELDS,
@@ -81,13 +81,19 @@ def decode_json_bodies(bodies: list[bytes], ensemble: EnsembleConfig) -> list[pa
 def _decode_request(body: bytes, ensemble: EnsembleConfig) -> RecordsBody:
     check_value_count(body, MAX_INGEST_RECORDS * (len(JsonRecord.__struct_fields__) + ensemble.feature_count))
     try:
-        return decode_replacing_surrogates(_JSON_DECODER.decode, body)
+        request = decode_replacing_surrogates(_JSON_DECODER.decode, body)
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise _translate_decode_error(error) from None
+    if repetition := find_repeated_key(body):
+        object_index, key = repetition
+        if key in RecordsBody.__struct_fields__:
+            raise InvalidInputError(f"invalid request body: the key {key} occurs more than once")
+        raise InvalidRecordError(object_index, key, REPEATED_KEY_REASON)
+    return request
 
 
 def _validate_request(request: RecordsBody, ensemble: EnsembleConfig) -> pa.Table:
-    records, checks = request.records, RecordChecks(bool(request.verbatim_ids), refuses_future_dates=True)
+    records, checks = request.records, RecordChecks(bool(request.verbatim_ids), is_ingest=True)
     if len(records) > MAX_INGEST_RECORDS:
         raise InvalidInputError(f"a request may have at most {MAX_INGEST_RECORDS} records, not {len(records)}")
     field = get_input_field(ensemble)

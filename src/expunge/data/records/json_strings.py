@@ -3,12 +3,15 @@
 import codecs
 import json
 import re
+from collections import Counter
 from collections.abc import Callable
 from typing import TypeVar
 
 import msgspec
 
 Value = TypeVar("Value")
+
+REPEATED_KEY_REASON = "occurs more than once in the JSON object, so one of its values would be lost"
 
 # Group 1 matches what stays: a complete pair, any other escape, or text without escapes.
 _SURROGATE_ESCAPE = re.compile(
@@ -34,8 +37,20 @@ def decode_replacing_surrogates(decode: Callable[[bytes | bytearray], Value], da
         return decode(_SURROGATE_ESCAPE.sub(lambda match: match[0] if match[1] else rb"\ufffd", data, _MAX_MATCH_COUNT))
 
 
+def find_repeated_key(document: str | bytes) -> tuple[int, str] | None:
+    """Return the first key that an object of the valid JSON `document` repeats. msgspec keeps only its last value.
+
+    The result starts with the index of that object, among all objects in the order of their closing braces.
+    """
+    repeated_keys: list[str | None] = []
+
+    def check_object(pairs: list[tuple[str, object]]) -> None:
+        is_unique = len(dict(pairs)) == len(pairs)
+        repeated_keys.append(None if is_unique else Counter(key for key, _ in pairs).most_common(1)[0][0])
+
+    json.loads(document, parse_int=str, parse_float=str, object_pairs_hook=check_object)
+    return next(((index, key) for index, key in enumerate(repeated_keys) if key is not None), None)
+
+
 def has_repeated_key(document: str | bytes) -> bool:
-    """Return whether an object of the valid JSON `document` repeats a key. msgspec keeps only its last value."""
-    results: set[bool] = set()
-    json.loads(document, parse_int=str, object_pairs_hook=lambda pairs: results.add(len(dict(pairs)) < len(pairs)))
-    return any(results)
+    return find_repeated_key(document) is not None

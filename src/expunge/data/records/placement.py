@@ -15,13 +15,11 @@ import pyarrow.compute as pc
 from expunge.config import EnsembleConfig
 from expunge.data.kernels.columns import get_contiguous_array, get_microseconds, get_validity
 from expunge.data.kernels.siphash import hash_column, hash_words
+from expunge.data.records.dates import FIRST_REAL_DAY, MICROSECONDS_PER_DAY, match_dates_before, match_unset_dates
 from expunge.data.records.schema import get_input_field, get_revisions
 
 # Undated slices take the lowest indexes, which precede every representable date.
 FIRST_UNDATED_SLICE = -(2**31)
-_MICROSECONDS_PER_DAY = 86_400_000_000
-# Tools write an unset date as 0001-01-01, 1753-01-01, 1899-12-30, or Unix time 0 in any time zone.
-_FIRST_REAL_DAY = 1
 # Every number of 19 digits fits in a uint64.
 _MAX_DECIMAL_DIGITS = 19
 
@@ -54,7 +52,7 @@ def compute_shard_indexes(user_ids: pa.Array | pa.ChunkedArray, ensemble: Ensemb
 def compute_slice_indexes(table: pa.Table, ensemble: EnsembleConfig) -> np.ndarray:
     """Return the slice index (int32) of each record: its period since 1970, or an undated slice chosen by user."""
     created_at = table["created_at"]
-    slice_microseconds = ensemble.slice_days * _MICROSECONDS_PER_DAY
+    slice_microseconds = ensemble.slice_days * MICROSECONDS_PER_DAY
     indexes: np.ndarray = (get_microseconds(created_at) // slice_microseconds).astype(np.int32)
     if created_at.null_count:
         is_undated = ~get_validity(created_at)
@@ -66,21 +64,9 @@ def compute_slice_indexes(table: pa.Table, ensemble: EnsembleConfig) -> np.ndarr
 
 def create_expired_mask(table: pa.Table, cutoff_day: int) -> np.ndarray:
     """Return whether each record has a real date before `cutoff_day`, which counts from 1970."""
-    if cutoff_day <= _FIRST_REAL_DAY:
+    if cutoff_day <= FIRST_REAL_DAY:
         return np.zeros(table.num_rows, np.bool_)
-    mask: np.ndarray = _match_dates_before(table, cutoff_day) & ~match_unset_dates(table)
-    return mask
-
-
-def match_unset_dates(table: pa.Table) -> np.ndarray:
-    return _match_dates_before(table, _FIRST_REAL_DAY)
-
-
-def _match_dates_before(table: pa.Table, day: int) -> np.ndarray:
-    if table.num_rows == 0:
-        return np.zeros(table.num_rows, np.bool_)
-    created_at = table["created_at"]
-    mask: np.ndarray = get_validity(created_at) & (get_microseconds(created_at) < day * _MICROSECONDS_PER_DAY)
+    mask: np.ndarray = match_dates_before(table["created_at"], cutoff_day) & ~match_unset_dates(table["created_at"])
     return mask
 
 

@@ -3,7 +3,6 @@
 A validated table has the record schema, followed by REVISION_FIELD if it may have a revision above 0.
 """
 
-import re
 from collections.abc import Iterable
 from datetime import UTC, datetime, timedelta
 from typing import NamedTuple
@@ -16,6 +15,13 @@ from expunge.api import MAX_REVISION, MAX_TEXT_BYTES
 from expunge.config import EnsembleConfig, IdType
 from expunge.data.kernels.columns import get_contiguous_array, get_microseconds, get_validity, is_string_column
 from expunge.data.records.column_types import UuidLayoutError, UuidOrderCheck, decode_column
+from expunge.data.records.dates import (
+    CORRECTION_DATE_REASON,
+    describe_null_marker,
+    match_undated_word,
+    match_unset_dates,
+    parse_iso_timestamp,
+)
 from expunge.data.records.id_columns import (
     NULL_WORD_REVISION_REASON,
     find_rounded_ids,
@@ -28,13 +34,11 @@ from expunge.errors import InvalidInputError
 TIMESTAMP_TYPE = pa.timestamp("us", "UTC")
 ID_FIELDS = ("user_id", "record_id")
 REVISION_FIELD = pa.field("revision", pa.int64())
+# A reader that parses `created_at` itself passes the unparsed cells in this column.
+DATE_SPELLING_COLUMN = "created_at_spelling"
 # pandas writes a column of integers with missing values as floats, which are exact only below this.
 _MAX_EXACT_FLOAT = 2**53
 _REVISION_PATTERN = r"^(\d{1,19}|\d{1,15}\.0+)$"
-_ISO_TIMESTAMP = re.compile(
-    r"\d{4}-?(?:\d\d-?\d\d|W\d\d-?\d)"
-    r"(?:[^\d+-]\d\d(?::?\d\d(?::?\d\d(?:[.,]\d+)?)?)? ?(?:Z|[+-]\d\d(?::?\d\d){0,2})?)?"
-)
 _EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 _MICROSECOND = timedelta(microseconds=1)
 _MIN_MICROSECONDS = (datetime.min.replace(tzinfo=UTC) - _EPOCH) // _MICROSECOND
@@ -49,9 +53,12 @@ class RecordChecks(NamedTuple):
     """The checks that differ between entry points. A stored record stays valid, whatever its date."""
 
     verbatim_ids: bool = False
-    refuses_future_dates: bool = False
+    # The records are about to be stored, so no date lies in the future, and each correction states its date.
+    is_ingest: bool = False
     # A cluster has accepted these records, so no row is a total, no id is a null word, and no record id is rounded.
     is_export: bool = False
+    # The input has KEEP_UNDATED_METADATA.
+    keeps_undated: bool = False
 
 
 DEFAULT_CHECKS = RecordChecks()
@@ -125,24 +132,11 @@ def concatenate_records(tables: Iterable[pa.Table]) -> pa.Table:
     return pa.concat_tables(map(add_revision_column, tables) if has_revisions else tables)
 
 
-def parse_iso_timestamp(text: str) -> datetime:
-    """Return the time of the upper-case ISO 8601 `text`, or raise ValueError.
-
-    `fromisoformat` alone accepts a digit or a sign between the date and the time, and ignores text after a fraction.
-    """
-    if not _ISO_TIMESTAMP.fullmatch(text):
-        raise ValueError("not an ISO 8601 timestamp")
-    return datetime.fromisoformat(text)
-
-
 def _parse_timestamp(text: str) -> int:
     try:
         value = parse_iso_timestamp(text.upper())
     except ValueError:
-        reason = (
-            "is a database's zero date; leave it out" if text.startswith("0000-") else "must be an RFC 3339 timestamp"
-        )
-        raise InvalidInputError(reason) from None
+        raise InvalidInputError(describe_null_marker(text) or "must be an RFC 3339 timestamp") from None
     return ((value if value.tzinfo else value.replace(tzinfo=UTC)) - _EPOCH) // _MICROSECOND
 
 
@@ -185,7 +179,16 @@ class _Converter:
         records = pa.Table.from_arrays(columns, schema=schema)
         if "revision" not in self._table.schema.names:
             return records
-        return _append_revisions(records, self._convert_revisions(records["record_id"]))
+        revisions = self._convert_revisions(records["record_id"])
+        if self._checks.is_ingest and not self._checks.keeps_undated and revisions.any():
+            self._check_correction_dates(revisions > 0, records["created_at"])
+        return _append_revisions(records, revisions)
+
+    def _check_correction_dates(self, is_correction: np.ndarray, dates: pa.ChunkedArray) -> None:
+        field = DATE_SPELLING_COLUMN if DATE_SPELLING_COLUMN in self._table.schema.names else "created_at"
+        is_undated = match_undated_word(self._read_column(field, TIMESTAMP_TYPE, is_required=False))
+        lacks_date = ~(get_validity(dates) | is_undated) | match_unset_dates(dates)
+        self._reject_rows(is_correction & lacks_date, "created_at", CORRECTION_DATE_REASON)
 
     def _reject_rows(self, is_invalid: pa.Array | np.ndarray, field: str, reason: str) -> None:
         rows = np.flatnonzero(is_invalid.fill_null(False) if isinstance(is_invalid, pa.Array) else is_invalid)
@@ -219,7 +222,7 @@ class _Converter:
     def _parse_timestamps(self, texts: pa.Array) -> pa.Array:
         """A text that is no timestamp becomes null."""
         values = []
-        for row, text in enumerate(texts.to_pylist()):
+        for row, text in enumerate(pc.if_else(match_undated_word(texts), None, texts).to_pylist()):
             try:
                 values.append(None if text is None else _parse_timestamp(text))
             except InvalidInputError as error:
@@ -307,7 +310,7 @@ class _Converter:
         scale = _MICROSECONDS_PER_UNIT[unit]
         is_out_of_range = (values < _MIN_MICROSECONDS // scale) | (values > _MAX_MICROSECONDS // scale)
         self._reject_rows(is_out_of_range, "created_at", "must lie in the years 1 to 9999")
-        if self._checks.refuses_future_dates:
+        if self._checks.is_ingest:
             max_microseconds = (datetime.now(UTC) + timedelta(MAX_FUTURE_DAYS) - _EPOCH) // _MICROSECOND
             reason = f"is more than {MAX_FUTURE_DAYS} days in the future; correct the date, or leave it out"
             self._reject_rows(values > max_microseconds // scale, "created_at", reason)

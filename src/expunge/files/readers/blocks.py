@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 BLOCK_BYTES = 8 * 1024**2
 
-# A marker column holds no record field, but says how to read its row: whether it is deleted, escaped or undated.
+# A marker column holds no record field, but says how to read its row: whether it is deleted or escaped.
 MARKER_PREFIX = "marker:"
 
 # The index of a row in its block -> (field, reason).
@@ -41,6 +41,8 @@ class ParsedBlock:
     ignored_columns: Sequence[str] = ()
     position_unit: str = "line"
     has_partition_fields: bool = False
+    # Of a JSON file: id field -> the result of `find_rounded_integers`.
+    rounded_rows: dict[str, list[int] | None] = field(default_factory=dict)
     # Of a delimited file: see `escapes.py`.
     has_export_columns: bool = False
     has_export_dialect: bool = False
@@ -59,8 +61,6 @@ class RecordBlock(NamedTuple):
     position_unit: str
     # The file's columns that hold no record field.
     ignored_columns: Sequence[str] = ()
-    # The valid records that an export has marked as undated corrections, or None if the file has no such column.
-    undated_records: pa.Table | None = None
 
     def describe_rejection(self, row: RejectedRow) -> str:
         location = f"row {row.position}" if self.position_unit == "row" else f"row at line {row.position}"

@@ -4,7 +4,6 @@ import re
 from collections.abc import Collection, Sequence
 
 from expunge.config import EnsembleConfig
-from expunge.data.records.retention_dates import UNDATED_COLUMN
 from expunge.data.records.schema import get_input_field
 from expunge.data.records.spreadsheet_cells import ESCAPE_COLUMN
 from expunge.errors import InvalidInputError
@@ -21,8 +20,6 @@ SIMILAR_NAMES = {
 }
 _MAX_LISTED_COLUMNS = 20
 ESCAPE_MARKER = MARKER_PREFIX + ESCAPE_COLUMN
-UNDATED_MARKER = MARKER_PREFIX + UNDATED_COLUMN
-_EXPORT_MARKERS = {ESCAPE_MARKER: ESCAPE_COLUMN, UNDATED_MARKER: UNDATED_COLUMN}
 
 
 class ColumnFinder:
@@ -91,7 +88,7 @@ class ColumnFinder:
         return columns
 
     def is_marker(self, name: str) -> bool:
-        if get_marker_key(name) in _EXPORT_MARKERS:
+        if get_marker_key(name) == ESCAPE_MARKER:
             return True
         is_pandas_index = not (name or self._mapping.no_header)
         return not (self._mapping.keep_deleted_rows or is_pandas_index) and may_mark_deletions(name)
@@ -120,12 +117,12 @@ class ColumnFinder:
 
 
 def get_marker_key(name: str) -> str:
-    return next((key for key, column in _EXPORT_MARKERS.items() if _match_name([name], column)), MARKER_PREFIX + name)
+    return ESCAPE_MARKER if _match_name([name], ESCAPE_COLUMN) else MARKER_PREFIX + name
 
 
 def list_ignored_columns(names: Sequence[str], columns: dict[str, list[int]]) -> list[str]:
     """Return the `names` that the result `columns` of `find_columns` does not use."""
-    fields = (field for field in columns if field in _EXPORT_MARKERS or MARKER_PREFIX not in field)
+    fields = (field for field in columns if field == ESCAPE_MARKER or MARKER_PREFIX not in field)
     used_indexes = {index for field in fields for index in columns[field]}
     return [name or f"column {index + 1}" for index, name in enumerate(names) if index not in used_indexes]
 

@@ -1,7 +1,6 @@
 """Converts a column of dates in their usual spellings to UTC timestamps. A date that needs a guess is refused."""
 
 import re
-from collections.abc import Callable
 from contextlib import suppress
 from datetime import UTC, datetime, timedelta
 from decimal import Decimal
@@ -11,8 +10,8 @@ from functools import lru_cache
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from expunge.data.records.schema import TIMESTAMP_TYPE, parse_iso_timestamp
-from expunge.files.readers.values import NULL_SPELLINGS
+from expunge.data.records.dates import NULL_SPELLINGS, UNDATED, describe_null_marker, parse_iso_timestamp
+from expunge.data.records.schema import TIMESTAMP_TYPE
 from expunge.files.record_mapping import RecordMapping
 
 _EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
@@ -21,6 +20,7 @@ _ISO_TYPES = {
     _ISO_PATTERN % (r"(Z|[+-]\d\d(:?\d\d)?)", ""): TIMESTAMP_TYPE,
     _ISO_PATTERN % ("", "?"): pa.timestamp("us"),
 }
+_NO_DATE_SPELLINGS = (*NULL_SPELLINGS, UNDATED)
 # MySQL's zero date, and Unix time 0.
 _ZERO_DATE = re.compile(r"0000-00-00(?:[T ][0:.]+Z?)?|0(?:\.0+)?")
 _EXPONENT_NOTATION = re.compile(r"\d(?:\.\d+)?[eE]\+?0?\d\d?")
@@ -30,6 +30,15 @@ _ROUNDED_NUMBER = re.compile(r"\d(?:\.\d{1,5})?E\+\d\d")
 _UNIX_TIME_UNITS = {9: "1e6", 10: "1e6", 12: "1e3", 13: "1e3", 16: "1", 19: "1e-3"}
 # A number that would be an earlier Unix time is more likely a date without separators, such as 260105093000.
 _MIN_UNIX_TIME_YEAR = 2001
+_UNIX_FORMAT = "unix"
+_MONTH, _DAY = "(?:0[1-9]|1[0-2])", "(?:0[1-9]|[12][0-9]|3[01])"
+# A date with a year of two digits, in any usual order, and a time, all without separators.
+_COMPACT_DATE = re.compile(rf"(?:..{_MONTH}{_DAY}|{_DAY}{_MONTH}..|{_MONTH}{_DAY}..)(?:[01].|2[0-3])(?:[0-5].){{1,2}}")
+# It is a fault of the whole file, because the other numbers of the column have the same format.
+AMBIGUOUS_NUMBER_REASON = (
+    f"is both a Unix time and a date without separators; give --date-format {_UNIX_FORMAT}, or a pattern such as"
+    " --date-format %y%m%d%H%M"
+)
 _TIME_SUFFIX = re.compile(
     r"(?:,? (?:AT )?|T)(?P<hour>\d\d?)(?P<rest>:\d\d(?::\d\d(?:[.,]\d+)?)?) ?(?P<half>[AP]M)? ?"
     r"(?P<offset>Z|[+-]\d\d(?::?\d\d)?)?(?: ?(?:UTC|GMT))?$"
@@ -44,41 +53,37 @@ class _DateError(ValueError):
     """Its message names the cause, and not the value."""
 
 
-def convert_dates(
-    column: pa.Array, mapping: RecordMapping, add_texts: Callable[[pa.Array], None]
-) -> tuple[pa.Array, dict[int, str]]:
-    """Return the timestamps, and the reason for each row index that has an invalid date.
-
-    `add_texts` gets the texts that may be read as Unix times, which only the whole input can confirm.
-    """
+def convert_dates(column: pa.Array, mapping: RecordMapping) -> tuple[pa.Array, dict[int, str]]:
+    """Return the timestamps, and the reason for each row index that has an invalid date."""
     if pa.types.is_temporal(column.type):
         return column, {}
     texts = pc.utf8_trim_whitespace(column.cast(pa.large_string()))
     texts = pc.if_else(pc.equal(texts, ""), None, texts)
     for pattern, timestamp_type in _ISO_TYPES.items():
-        if mapping.date_format is None and pc.all(pc.match_substring_regex(texts, pattern), min_count=0).as_py():
+        if (
+            mapping.date_format in (None, _UNIX_FORMAT)
+            and pc.all(pc.match_substring_regex(texts, pattern), min_count=0).as_py()
+        ):
             # Arrow does not say which value it refused, so the loop below finds it.
             with suppress(pa.ArrowInvalid):
                 return texts.cast(timestamp_type).cast(TIMESTAMP_TYPE), {}
-    if mapping.date_format is None:
-        add_texts(texts)
     microseconds: list[int | None] = [None] * len(texts)
     reasons = {}
     for index, text in enumerate(texts.to_pylist()):
         try:
-            if text is not None and text.lower() not in NULL_SPELLINGS and not _ZERO_DATE.fullmatch(text):
+            if text is not None and text.lower() not in _NO_DATE_SPELLINGS and not _ZERO_DATE.fullmatch(text):
                 value = _parse_date(text, mapping)
                 microseconds[index] = (value.replace(tzinfo=value.tzinfo or UTC) - _EPOCH) // timedelta(microseconds=1)
         except _DateError as error:
             reasons[index] = str(error)
         except (ValueError, OverflowError, re.error):
-            reasons[index] = _UNKNOWN_REASON
+            reasons[index] = describe_null_marker(text) or _UNKNOWN_REASON
     return pa.array(microseconds, TIMESTAMP_TYPE), reasons
 
 
 def _parse_date(text: str, mapping: RecordMapping) -> datetime:
-    if mapping.date_format is not None:
-        return datetime.strptime(text, mapping.date_format)
+    if mapping.date_format not in (None, _UNIX_FORMAT):
+        return datetime.strptime(text, str(mapping.date_format))
     if _ROUNDED_NUMBER.fullmatch(text):
         raise _DateError("is in scientific notation, so its last digits are lost; export the dates again")
     if text.lower().lstrip("-") == "infinity":
@@ -86,11 +91,13 @@ def _parse_date(text: str, mapping: RecordMapping) -> datetime:
     if _EXPONENT_NOTATION.fullmatch(text):
         text = f"{Decimal(text):f}"
     if (number := re.fullmatch(r"(\d+)(\.\d+)?", text)) and (len(text) != 8 or number[2]):
-        if len(number[1]) not in _UNIX_TIME_UNITS or _is_compact_date(text):
+        if len(number[1]) not in _UNIX_TIME_UNITS or _is_future_hour(text):
             raise ValueError("not a Unix time")
         value = _EPOCH + timedelta(microseconds=int(Decimal(text) * Decimal(_UNIX_TIME_UNITS[len(number[1])])))
         if value.year < _MIN_UNIX_TIME_YEAR:
             raise ValueError("not a Unix time")
+        if mapping.date_format is None and _COMPACT_DATE.fullmatch(number[1]) and not float(number[2] or 0):
+            raise _DateError(AMBIGUOUS_NUMBER_REASON)
         return value
     text = " ".join(text.upper().split())
     with suppress(ValueError):
@@ -111,7 +118,7 @@ def _parse_date(text: str, mapping: RecordMapping) -> datetime:
     return datetime.fromisoformat(f"{day}T{hour:02}{time['rest']}{time['offset'] or ''}")
 
 
-def _is_compact_date(text: str) -> bool:
+def _is_future_hour(text: str) -> bool:
     """Recognize 2024020113, which as a Unix time would lie in the future."""
     return re.fullmatch(r"20\d{8}", text) is not None and int(text) > datetime.now(UTC).timestamp()
 

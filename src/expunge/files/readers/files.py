@@ -15,8 +15,11 @@ from expunge.config import EnsembleConfig
 from expunge.data.kernels.columns import is_string_column
 from expunge.data.kernels.parallel import map_in_threads
 from expunge.data.records.column_types import UuidLayoutError, decode_column
+from expunge.data.records.dates import NULL_SPELLINGS
 from expunge.data.records.id_columns import NULL_WORD_REASON
+from expunge.data.records.rounded_ids import ROUNDED_INTEGER_REASON
 from expunge.data.records.schema import (
+    DATE_SPELLING_COLUMN,
     ID_FIELDS,
     REVISION_FIELD,
     InvalidRecordError,
@@ -35,20 +38,21 @@ from expunge.files.readers.blocks import (
     RowCheck,
     RowErrors,
 )
-from expunge.files.readers.columns import ESCAPE_MARKER, UNDATED_MARKER, ColumnFinder, get_marker_key
+from expunge.files.readers.columns import ESCAPE_MARKER, ColumnFinder, get_marker_key
 from expunge.files.readers.datasets import list_record_files, read_partition_values
-from expunge.files.readers.dates import convert_dates
+from expunge.files.readers.dates import AMBIGUOUS_NUMBER_REASON, convert_dates
 from expunge.files.readers.deletions import find_deleted_row
 from expunge.files.readers.escapes import remove_escapes
 from expunge.files.readers.exports import is_parquet_export, is_user_export
 from expunge.files.readers.formats import detect_file_format
+from expunge.files.readers.id_scans import IdScan, has_exact_integer
 from expunge.files.readers.input_checks import FileChecks, InputChecks
 from expunge.files.readers.json_lines import split_json_lines_file
-from expunge.files.readers.null_words import IdScan, NullWordFinder
+from expunge.files.readers.null_words import find_missing_ids
 from expunge.files.readers.parquet import split_parquet_file
 from expunge.files.readers.rounded_columns import RoundedColumnCheck
 from expunge.files.readers.totals import TOTAL_LABEL, TOTAL_REASON, ends_with_total
-from expunge.files.readers.values import NULL_SPELLINGS, LabelConverter, convert_features
+from expunge.files.readers.values import LabelConverter, convert_features
 from expunge.files.record_mapping import RecordMapping
 
 
@@ -76,7 +80,7 @@ def read_blocks(
     mapping: RecordMapping,
     *,
     root: Path | None = None,
-    refuses_future_dates: bool = False,
+    is_ingest: bool = False,
     check_rows: RowCheck = lambda records: {},
     input_checks: InputChecks | None = None,
 ) -> Iterator[RecordBlock]:
@@ -89,27 +93,24 @@ def read_blocks(
     try:
         file_format = mapping.format or detect_file_format(path)
         is_export = file_format == "parquet" and is_parquet_export(path)
-        checks = RecordChecks(mapping.verbatim_ids, refuses_future_dates, is_export)
+        checks = RecordChecks(mapping.verbatim_ids, is_ingest, is_export, keeps_undated=is_export)
         finder, partition_values = _create_finder(path, root or path, file_format, ensemble, mapping)
         is_delimited = file_format not in ("parquet", "jsonl")
         column_checks = list(map(RoundedColumnCheck, ID_FIELDS)) if is_delimited and not mapping.verbatim_ids else []
         scans = [IdScan(partial(_parse_files, {path: root or path}, ensemble, mapping))]
         if input_checks and input_checks.id_scan:
             scans.append(input_checks.id_scan)
-        null_words = NullWordFinder(scans if path.is_file() else [])
+        if not path.is_file():  # A pipe can be read only once, so its blocks decide alone.
+            scans = []
 
         def read_block(parse: BlockParser) -> RecordBlock:
             block = parse()
             for column_check in column_checks:
                 column_check.add_block(block)
             block = _add_partitions(block, finder, partition_values)
-            return _validate_block(block, ensemble, mapping, labels, checks, check_rows, file_checks, null_words)
+            return _validate_block(block, ensemble, mapping, labels, checks, check_rows, file_checks, scans)
 
-        for record_block in map_in_threads(read_block, _split_file(path, file_format, finder, mapping)):
-            # As Unix times, recent compact dates lie in the future. The column's error names the flag.
-            if any(row.field == "created_at" for row in record_block.rejected_rows):
-                file_checks.check_dates()
-            yield record_block
+        yield from map_in_threads(read_block, _split_file(path, file_format, finder, mapping))
         for column_check in column_checks:
             column_check.check_column()
         file_checks.check_columns()
@@ -163,15 +164,6 @@ def _add_partitions(block: ParsedBlock, finder: ColumnFinder, values: dict[str, 
     return block
 
 
-def _pop_undated_marker(block: ParsedBlock) -> np.ndarray | None:
-    """Return the mask of the rows whose UNDATED_MARKER repeats their `record_id`, or None without those columns."""
-    markers = block.columns.pop(UNDATED_MARKER, None)
-    if markers is None or "record_id" not in block.columns:
-        return None
-    cells = (column.cast(pa.large_string()) for column in (markers[0], block.columns["record_id"][0]))
-    return np.asarray(pc.fill_null(pc.equal(*cells), False))
-
-
 def _apply_markers(block: ParsedBlock) -> RowErrors:
     """Remove the marker columns and the escapes from `block`. A deleted row is a fault of the whole file."""
     declared_escapes = None
@@ -198,9 +190,8 @@ def _validate_block(
     checks: RecordChecks,
     check_rows: RowCheck,
     file_checks: FileChecks,
-    null_words: NullWordFinder,
+    scans: list[IdScan],
 ) -> RecordBlock:
-    is_undated = _pop_undated_marker(block)
     errors, position_unit = _apply_markers(block), block.position_unit
     table = _convert_columns(block, get_record_schema(ensemble), mapping, labels, file_checks, errors)
     checked_fields = [] if mapping.verbatim_ids or checks.is_export else list(ID_FIELDS)
@@ -210,7 +201,10 @@ def _validate_block(
     if not (mapping.verbatim_ids or checks.is_export or ensemble.feature_count) and ends_with_total(table):
         errors[len(table) - 1] = ("user_id", TOTAL_REASON)
     for field in checked_fields:
-        errors |= dict.fromkeys(null_words.find_rows(table[field], field), (field, NULL_WORD_REASON))
+        errors |= dict.fromkeys(find_missing_ids(table[field], field, scans), (field, NULL_WORD_REASON))
+    for field, row_indexes in () if mapping.verbatim_ids else block.rounded_rows.items():
+        if row_indexes and not any(scan.evaluate_blocks(has_exact_integer, field) for scan in scans):
+            errors |= dict.fromkeys(row_indexes, (field, ROUNDED_INTEGER_REASON))
     records, valid_indexes = None, np.arange(len(table))
     if not errors:
         # find_invalid_rows reports this row along with all others.
@@ -225,18 +219,17 @@ def _validate_block(
         # These ids have passed as part of the whole block.
         records = validate_records(table.take(valid_indexes), ensemble, checks=checks._replace(verbatim_ids=True))
     file_checks.add_ids(records.select(checked_fields))
-    undated_records = None if is_undated is None else records.filter(is_undated[valid_indexes])
     if refusals := check_rows(records):
         errors |= {int(valid_indexes[index]): error for index, error in refusals.items()}
         records = records.take(np.delete(np.arange(len(records)), list(refusals)))
     if not errors:
-        return RecordBlock(records, sorted(block.malformed_rows), position_unit, block.ignored_columns, undated_records)
+        return RecordBlock(records, sorted(block.malformed_rows), position_unit, block.ignored_columns)
     rejected_rows = [
         _create_rejected_row(int(block.positions[index]), *error, cells)
         for (index, error), cells in zip(errors.items(), _get_source_cells(block, list(errors)), strict=True)
     ]
     rejected_rows = sorted(block.malformed_rows + rejected_rows)
-    return RecordBlock(records, rejected_rows, position_unit, block.ignored_columns, undated_records)
+    return RecordBlock(records, rejected_rows, position_unit, block.ignored_columns)
 
 
 def _create_rejected_row(position: int, field: str, reason: str, cells: dict[str, Any]) -> RejectedRow:
@@ -280,7 +273,9 @@ def _convert_columns(
             if field == "label":
                 array, reasons = labels.convert_labels(array)
             elif field == "created_at":
-                array, reasons = convert_dates(array, mapping, file_checks.add_dates)
+                if "revision" in block.columns and is_string_column(array):
+                    arrays[DATE_SPELLING_COLUMN] = array
+                array, reasons = convert_dates(array, mapping)
             elif field == "features":
                 array = convert_features(columns)
             elif field == "revision" and is_string_column(array):
@@ -296,6 +291,8 @@ def _convert_columns(
             ) from None
         arrays[field] = array
         for index, reason in reasons.items():
+            if reason == AMBIGUOUS_NUMBER_REASON:
+                raise InvalidInputError(f"{block.position_unit} {block.positions[index]}, field {field}: {reason}")
             errors.setdefault(index, (field, reason))
     return pa.table(arrays)
 

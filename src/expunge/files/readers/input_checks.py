@@ -13,8 +13,7 @@ from expunge.data.records.id_columns import find_rounded_ids
 from expunge.data.records.rounded_ids import ROUNDED_COLUMN_REASON
 from expunge.data.records.schema import ID_FIELDS
 from expunge.errors import InvalidInputError
-from expunge.files.readers.compact_dates import COMPACT_DATE_REASON, CompactDates
-from expunge.files.readers.null_words import IdScan
+from expunge.files.readers.id_scans import IdScan
 from expunge.files.readers.rounded_columns import ZeroPaddedIds
 
 
@@ -24,14 +23,8 @@ class FileChecks:
 
     # Id field -> the check that the file shares with the other files of its writer.
     uuid_checks: dict[str, UuidOrderCheck]
-    dates: CompactDates = field(default_factory=CompactDates)
     padded_ids: dict[str, ZeroPaddedIds] = field(default_factory=lambda: {name: ZeroPaddedIds() for name in ID_FIELDS})
     _lock: threading.Lock = field(default_factory=threading.Lock)
-
-    def add_dates(self, texts: pa.Array) -> None:
-        dates = CompactDates.from_texts(texts)
-        with self._lock:
-            self.dates.add_evidence(dates)
 
     def add_ids(self, id_columns: pa.Table) -> None:
         for name in id_columns.column_names:
@@ -40,20 +33,13 @@ class FileChecks:
                 self.padded_ids[name].add_evidence(padded_ids)
 
     def add_evidence(self, other: Self) -> None:
-        """Add the dates and ids of `other`, all of whose blocks have been read."""
+        """Add the ids of `other`, all of whose blocks have been read."""
         with self._lock:
-            self.dates.add_evidence(other.dates)
             for name in ID_FIELDS:
                 self.padded_ids[name].add_evidence(other.padded_ids[name])
 
-    def check_dates(self) -> None:
-        with self._lock:
-            if self.dates.is_conclusive():
-                raise InvalidInputError(f"field created_at: {COMPACT_DATE_REASON}")
-
     def check_columns(self) -> None:
-        """After the last block, raise InvalidInputError if the dates are compact, or an id column is rounded."""
-        self.check_dates()
+        """After the last block, raise InvalidInputError if an id column is rounded."""
         for name, ids in self.padded_ids.items():
             if not ids.has_exact_id and find_rounded_ids(pa.array(ids.sample_ids, pa.large_string())):
                 raise InvalidInputError(f"field {name}: {ROUNDED_COLUMN_REASON}")

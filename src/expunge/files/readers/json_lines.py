@@ -5,8 +5,10 @@ both integer and string ids, and does not say which rows are invalid.
 """
 
 import codecs
+import json
 import re
 import threading
+from collections import Counter
 from collections.abc import Iterator
 from dataclasses import replace
 from functools import partial
@@ -21,11 +23,11 @@ import pyarrow.compute as pc
 import pyarrow.json
 
 from expunge.data.kernels.columns import get_contiguous_array
-from expunge.data.records.json_strings import decode_replacing_surrogates
-from expunge.data.records.rounded_ids import MIN_UNSAFE_INTEGER, ROUNDED_INTEGER_REASON, find_rounded_integers
+from expunge.data.records.json_strings import REPEATED_KEY_REASON, decode_replacing_surrogates
+from expunge.data.records.rounded_ids import MIN_UNSAFE_INTEGER, find_rounded_integers
 from expunge.data.records.schema import ID_FIELDS
 from expunge.errors import InvalidInputError
-from expunge.files.readers.blocks import BLOCK_BYTES, BlockParser, ParsedBlock, RejectedRow, RowErrors
+from expunge.files.readers.blocks import BLOCK_BYTES, MARKER_PREFIX, BlockParser, ParsedBlock, RejectedRow, RowErrors
 from expunge.files.readers.columns import ColumnFinder, list_ignored_columns
 from expunge.files.readers.text_files import ENCODING_ADVICE, MAX_ROW_BYTES, open_text_file
 from expunge.files.record_mapping import RecordMapping
@@ -51,6 +53,7 @@ _FIELD_TYPES: dict[str, tuple[tuple[type, ...], str]] = {
 _MARKER_TYPES = (int, float, bool, list, dict), ""
 # The type wrappers of MongoDB, DynamoDB and Avro. Any other key may be user data, which an error must not show.
 _WRAPPER_KEY = re.compile(r"\$[a-zA-Z]{3,16}|S|N|BOOL|string|long|int")
+_KEY_END = re.compile(rb'"\s*:')
 _ARROW_TYPES = {str: pa.large_string(), type(None): pa.large_string(), int: pa.int64(), bool: pa.bool_()}
 
 
@@ -58,21 +61,21 @@ def split_json_lines_file(path: Path, finder: ColumnFinder, mapping: RecordMappi
     with open_text_file(path, mapping.encoding) as stream:
         data = stream.read(_JSON_BLOCK_BYTES).removeprefix(codecs.BOM_UTF8)
         if data.lstrip().startswith(b"["):
-            yield from _split_array(data + stream.read(MAX_ARRAY_BYTES), finder, mapping)
+            yield from _split_array(data + stream.read(MAX_ARRAY_BYTES), finder)
             return
         line_number = 1
         while data:
             new_data = stream.read(_JSON_BLOCK_BYTES)
             size = data.rfind(b"\n") + 1 if new_data else len(data)
             if size:
-                yield partial(_parse_block, finder, data[:size], line_number, mapping.verbatim_ids)
+                yield partial(_parse_block, finder, data[:size], line_number)
                 line_number += data.count(b"\n")
             if len(data) - size > MAX_ROW_BYTES:
                 raise InvalidInputError(f"row at line {line_number}: longer than {MAX_ROW_BYTES} bytes")
             data = data[size:] + new_data
 
 
-def _split_array(data: bytes, finder: ColumnFinder, mapping: RecordMapping) -> Iterator[BlockParser]:
+def _split_array(data: bytes, finder: ColumnFinder) -> Iterator[BlockParser]:
     """Parse the items of the array `data` as lines."""
     if len(data) > MAX_ARRAY_BYTES:
         raise InvalidInputError(
@@ -85,17 +88,17 @@ def _split_array(data: bytes, finder: ColumnFinder, mapping: RecordMapping) -> I
 
     def parse_items(start: int) -> ParsedBlock:
         lines = (msgspec.json.format(item, indent=-1) for item in items[start : start + _ARRAY_BLOCK_ROWS])
-        return replace(_parse_block(finder, b"\n".join(lines), start + 1, mapping.verbatim_ids), position_unit="row")
+        return replace(_parse_block(finder, b"\n".join(lines), start + 1), position_unit="row")
 
     for start in range(0, len(items), _ARRAY_BLOCK_ROWS):
         yield partial(parse_items, start)
 
 
-def _parse_block(finder: ColumnFinder, data: bytes, first_line_number: int, verbatim_ids: bool) -> ParsedBlock:
+def _parse_block(finder: ColumnFinder, data: bytes, first_line_number: int) -> ParsedBlock:
     if block := _parse_uniform_rows(finder, data, first_line_number):
         return block
     with _MSGSPEC_LOCK:
-        return _parse_rows(finder, data, first_line_number, verbatim_ids)
+        return _parse_rows(finder, data, first_line_number)
 
 
 def _parse_uniform_rows(finder: ColumnFinder, data: bytes, first_line_number: int) -> ParsedBlock | None:
@@ -117,11 +120,11 @@ def _parse_uniform_rows(finder: ColumnFinder, data: bytes, first_line_number: in
         return None
     if table.num_rows != len(line_starts):
         return None
-    columns, values = {}, list(first_row.values())
+    columns, rounded_rows, values = {}, {}, list(first_row.values())
     column_indexes = finder.find_columns(schema.names, is_partial=first_line_number > 1)
     for field, indexes in column_indexes.items():
-        if field in ID_FIELDS and _has_rounded_integers(table.column(indexes[0])):
-            return None
+        if field in ID_FIELDS:
+            rounded_rows[field] = _find_rounded_rows(table.column(indexes[0]))
         if any(
             type(values[index]) not in (str, type(None), *_FIELD_TYPES.get(field, _MARKER_TYPES)[0])
             for index in indexes
@@ -129,21 +132,37 @@ def _parse_uniform_rows(finder: ColumnFinder, data: bytes, first_line_number: in
             return None
         columns[field] = [get_contiguous_array(table.column(index)).cast(pa.large_string()) for index in indexes]
     positions = first_line_number + np.arange(table.num_rows)
-    return ParsedBlock(columns, positions, ignored_columns=list_ignored_columns(schema.names, column_indexes))
+    return ParsedBlock(
+        columns, positions, [], list_ignored_columns(schema.names, column_indexes), rounded_rows=rounded_rows
+    )
 
 
-def _has_rounded_integers(ids: pa.ChunkedArray) -> bool:
+def _find_rounded_rows(ids: pa.ChunkedArray) -> list[int] | None:
+    """Apply `find_rounded_integers` to `ids`."""
     if not pa.types.is_integer(ids.type):
-        return False
+        return []
     is_large = pc.or_(pc.greater_equal(ids, MIN_UNSAFE_INTEGER), pc.less_equal(ids, -MIN_UNSAFE_INTEGER))
-    return bool(find_rounded_integers(value.as_py() for value in ids.filter(is_large)))
+    if find_rounded_integers(value.as_py() for value in ids.filter(is_large)) is None:
+        return None
+    return list(pc.indices_nonzero(is_large).to_pylist())
 
 
-def _parse_rows(finder: ColumnFinder, data: bytes, first_line_number: int, verbatim_ids: bool) -> ParsedBlock:
-    rows, line_numbers, malformed_rows = [], [], []
+def _list_repeated_keys(line: bytes, row: dict[str, Any]) -> list[str]:
+    """Return the keys of `row` that occur more than once in `line`, from which it was decoded."""
+    if len(_KEY_END.findall(line)) <= len(row):
+        return []
+    keys = Counter(key for key, _ in json.loads(line, parse_int=str, object_pairs_hook=list))
+    return [key for key, count in keys.items() if count > 1]
+
+
+def _parse_rows(finder: ColumnFinder, data: bytes, first_line_number: int) -> ParsedBlock:
+    rows: list[dict[str, Any]] = []
+    line_numbers, malformed_rows, repeating_rows = [], [], []
     for line_number, line in enumerate(data.split(b"\n"), first_line_number):
         try:
-            rows.append(decode_replacing_surrogates(_DECODER.decode, line))
+            row = decode_replacing_surrogates(_DECODER.decode, line)
+            repeating_rows += [(len(rows), key, line) for key in _list_repeated_keys(line, row)]
+            rows.append(row)
             line_numbers.append(line_number)
         except UnicodeDecodeError:
             raise InvalidInputError(f"line {line_number}: {ENCODING_ADVICE}") from None
@@ -157,22 +176,34 @@ def _parse_rows(finder: ColumnFinder, data: bytes, first_line_number: int, verba
     names = list(dict.fromkeys(chain.from_iterable(rows)))
     columns: dict[str, list[pa.Array]] = {}
     errors: RowErrors = {}
+    # The decoded row lacks the values of a repeated key.
+    contents: dict[int, bytes] = {}
     column_indexes = finder.find_columns(names, is_partial=first_line_number > 1 or not rows)
     for field, indexes in column_indexes.items():
-        if field in ID_FIELDS and not verbatim_ids:
-            for row_index in find_rounded_integers([row.get(names[indexes[0]]) for row in rows]) or ():
-                errors.setdefault(row_index, (field, ROUNDED_INTEGER_REASON))
+        for row_index, key, line in repeating_rows:
+            if any(names[index] == key for index in indexes):
+                errors[row_index] = (field.removeprefix(MARKER_PREFIX), REPEATED_KEY_REASON)
+                contents[row_index] = line
         columns[field] = [_create_column(field, [row.get(names[index]) for row in rows], errors) for index in indexes]
     positions = np.array(line_numbers, np.int64)
     if errors:
         malformed_rows += [
-            RejectedRow(line_numbers[index], *error, msgspec.json.encode(rows[index]).decode())
+            RejectedRow(line_numbers[index], *error, (contents.get(index) or msgspec.json.encode(rows[index])).decode())
             for index, error in errors.items()
         ]
         kept_indexes = np.delete(np.arange(len(rows)), list(errors))
         columns = {field: [array.take(kept_indexes) for array in arrays] for field, arrays in columns.items()}
         positions = positions[kept_indexes]
-    return ParsedBlock(columns, positions, malformed_rows, list_ignored_columns(names, column_indexes))
+    rounded_rows = {
+        field: find_rounded_integers(
+            row.get(names[indexes[0]]) for index, row in enumerate(rows) if index not in errors
+        )
+        for field, indexes in column_indexes.items()
+        if field in ID_FIELDS
+    }
+    return ParsedBlock(
+        columns, positions, malformed_rows, list_ignored_columns(names, column_indexes), rounded_rows=rounded_rows
+    )
 
 
 def _describe_wrapper(value: dict[str, Any]) -> str:

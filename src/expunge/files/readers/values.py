@@ -7,13 +7,12 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from expunge.data.kernels.columns import is_string_column
+from expunge.data.records.dates import NULL_SPELLINGS
 from expunge.errors import InvalidInputError
 from expunge.files.record_mapping import RecordMapping
 
 _DEFAULT_POSITIVE_LABELS = "1,true,t,yes,y"
 _DEFAULT_NEGATIVE_LABELS = "0,false,f,no,n"
-# How databases, data frames and their clients write a missing date, label or revision, in lower case.
-NULL_SPELLINGS = ("", "null", "(null)", "[null]", "<null>", "none", "nan", "nat", "na", "<na>", "n/a", "#n/a", "\\n")
 _NUMBER_PATTERN = r"^[+-]?(\d+\.?\d*|\.\d+)([eE][+-]?\d+)?$"
 
 

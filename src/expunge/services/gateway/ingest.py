@@ -4,22 +4,22 @@ import asyncio
 import contextlib
 from collections.abc import Awaitable, Callable
 
+import msgspec
 import pyarrow as pa
 
-from expunge.api import IngestResult
+from expunge.api import ClusterStatus, IngestResult
 from expunge.catalog import DEFAULT_ENSEMBLE_ID, get_layouts
 from expunge.control.ingest import MAX_BATCH_USER_COUNT
 from expunge.data.objects.batches import EncodedBatch, encode_batch
 from expunge.data.records.arrow_records import ArrowBody
+from expunge.data.records.dates import UNSET_DATE_REASON, match_unset_dates
 from expunge.data.records.json_records import decode_json_bodies, decode_json_records
-from expunge.data.records.retention_dates import KEEP_UNDATED_METADATA
-from expunge.data.records.schema import concatenate_records
+from expunge.data.records.schema import InvalidRecordError, concatenate_records
 from expunge.errors import AttemptClosedError, ExpungeError, UnavailableError
 from expunge.formats import BATCH_GROUP, BatchObject, create_object_key
-from expunge.protocol import CommitBatch, IngestAttempt, OpenIngest
+from expunge.protocol import CommitBatch, GetClusterStatus, IngestAttempt, OpenIngest
 from expunge.services.gateway.batch_placement import BatchPlacement
 from expunge.services.gateway.context import GatewayContext
-from expunge.services.gateway.corrections import CorrectionDater
 from expunge.services.gateway.grouping import GroupQueue
 
 GROUP_BYTES = 16 * 1024**2
@@ -41,14 +41,27 @@ class Ingestor:
         self.decoding_queue = GroupQueue(self._decode_bodies, MIN_THREAD_BYTES, MAX_QUEUED_BYTES)
         self._decoding_lock = asyncio.Lock()
         self._placement = BatchPlacement()
-        self.corrections = CorrectionDater(context)
+        self._has_retention: bool | None = None
+
+    async def fetch_has_retention(self) -> bool:
+        """The cutoff of a setting that was removed still applies. Another setting needs a restart."""
+        if self._context.settings.config.retention.max_age_days is not None:
+            return True
+        if self._has_retention is None:
+            status = msgspec.json.decode(await self._context.leader.call(GetClusterStatus(None)), type=ClusterStatus)
+            self._has_retention = status.retention is not None
+        return self._has_retention
+
+    async def _check_unset_dates(self, table: pa.Table) -> None:
+        if (is_unset := match_unset_dates(table["created_at"])).any() and await self.fetch_has_retention():
+            raise InvalidRecordError(int(is_unset.argmax()), "created_at", UNSET_DATE_REASON)
 
     async def ingest_json(self, body: bytes) -> IngestResult:
         if len(body) < MIN_THREAD_BYTES:
             table = await self._decode_small_body(body)
         else:
             table = await asyncio.to_thread(decode_json_records, body, self._context.ensemble)
-        table = await self.corrections.complete_dates(table)
+        await self._check_unset_dates(table)
         return await self.queue.submit_item(table, len(body) + REQUEST_OVERHEAD_BYTES)
 
     async def _decode_small_body(self, body: bytes) -> pa.Table:
@@ -72,7 +85,7 @@ class Ingestor:
         if stream.decoded_bytes > max(MIN_THREAD_BYTES, MAX_UNRESERVED_EXPANSION * len(body)):
             await reserve_bytes(stream.decoded_bytes)
         table = await asyncio.to_thread(stream.decode_records)
-        table = await self.corrections.complete_dates(table, KEEP_UNDATED_METADATA.items() <= stream.metadata.items())
+        await self._check_unset_dates(table)
         (result,) = await self._ingest_tables([table], is_bulk=stream.decoded_bytes >= MIN_BULK_BYTES)
         return result
 

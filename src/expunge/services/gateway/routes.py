@@ -32,7 +32,6 @@ from expunge.services.gateway.ensemble_routes import (
 from expunge.services.gateway.erasure_requests import ErasureTargets, normalize_targets
 from expunge.services.gateway.erasures import ErasureService
 from expunge.services.gateway.http import (
-    LARGE_BODY_BYTES,
     Endpoint,
     create_arrow_response,
     create_json_response,
@@ -43,7 +42,7 @@ from expunge.services.gateway.http import (
 )
 from expunge.services.gateway.ingest import MIN_THREAD_BYTES, Ingestor
 from expunge.services.gateway.ingest_budget import IngestBudget, Reservation
-from expunge.services.gateway.privacy_routes import PrivacyRoutes, describe_caller
+from expunge.services.gateway.privacy_routes import PrivacyRoutes
 from expunge.services.gateway.quorum_routes import QuorumRoutes
 from expunge.services.gateway.shards import ShardService
 from expunge.services.gateway.status import StatusQuery, create_status_response
@@ -110,13 +109,7 @@ class CoreRoutes:
                 "GET", "/v1/erasures/{id}", "erase", self.get_erasure, Contract(api.ErasureInfo, query=ErasureQuery)
             ),
             Endpoint("POST", "/v1/records", "ingest", self.ingest_records, _INGEST_CONTRACT),
-            Endpoint(
-                "POST",
-                "/v1/correction-checks",
-                "ingest",
-                self.check_corrections,
-                Contract(api.CorrectionCheck, [api.CorrectionCheckBody]),
-            ),
+            Endpoint("GET", "/v1/ingest-rules", "ingest", self.get_ingest_rules, Contract(api.IngestRules)),
             Endpoint(
                 "GET",
                 "/v1/specification",
@@ -216,14 +209,10 @@ class CoreRoutes:
             result = await (ingestor.ingest_arrow(body, reserve_bytes) if is_arrow else ingestor.ingest_json(body))
         return create_json_response(result)
 
-    async def check_corrections(self, request: Request) -> Response:
-        """List the records whose undated correction retention would refuse. Nothing is stored."""
-        body = decode_body(await read_body(request, LARGE_BODY_BYTES), api.CorrectionCheckBody)
-        check = await self.ingestor.corrections.check_corrections(body.records)
-        if check.has_retention and body.records:
-            fields = {"record_count": len(body.records), **describe_caller(request, self._context)}
-            logger.info("checked whether records are stored or erased", extra=fields)
-        return create_json_response(check)
+    async def get_ingest_rules(self, request: Request) -> Response:
+        """Return the settings besides the specification that decide whether a record is valid."""
+        rules = api.IngestRules(self._context.ensemble.user_id_pattern, await self.ingestor.fetch_has_retention())
+        return create_json_response(rules)
 
     async def get_specification(self, request: Request) -> Response:
         """Return the training specification of an ensemble. Without a leader, the last known catalog applies."""
