@@ -217,7 +217,7 @@ class TlsConfig(Section, frozen=True):
 
 
 class S3Config(Section, frozen=True):
-    """The field names are obstore's. Exactly one of S3_CREDENTIAL_SOURCES is set."""
+    """The field names, except `ca_file`, are obstore's. Exactly one of S3_CREDENTIAL_SOURCES is set."""
 
     endpoint: str
     bucket: str
@@ -231,6 +231,8 @@ class S3Config(Section, frozen=True):
     sts_endpoint: str = ""
     role_arn: str = ""
     web_identity_token_file: str = ""
+    # A PEM file with authorities that are trusted for `endpoint`, besides those of the system.
+    ca_file: str = ""
 
     def __repr__(self) -> str:
         return f"S3Config({self.endpoint}/{self.bucket}/{self.prefix})"
