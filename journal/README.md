@@ -63,6 +63,8 @@ iteration, individual erasure and ingest job.
 - [Damaged, removed and full disks, and the soak](decisions/disk-failures-and-soak.md)
 - [The `s3` object store](decisions/s3-object-store.md)
 - [One owner for each bucket prefix](decisions/bucket-ownership.md)
+- [One bucket for all nodes](decisions/bucket-confirmation.md)
+- [The features that a bucket must have](decisions/bucket-features.md)
 - [A PUT that outlives its store](decisions/late-uploads.md)
 
 ## The speed of a wave
@@ -505,6 +507,13 @@ iteration, individual erasure and ingest job.
 - [A node joins with another bucket of the same name](bugs/s3-same-bucket-name-at-another-endpoint.md)
 - [A store skips the bucket probe if no peer answers](bugs/s3-silent-peers-skip-the-probe.md)
 - [An upgraded node uploads to another bucket while its peers are silent](bugs/s3-upgraded-node-skips-the-probe.md)
+- [After a move of the bucket, a cached probe overrules a peer with the new endpoint](bugs/s3-confirmation-ignores-other-peers.md)
+- [A cluster starts on a service without DeleteObjects, and ingest fails](bugs/s3-delete-objects-is-assumed.md)
+- [After a move of the bucket, two nodes with the old endpoint confirm each other](bugs/s3-minority-confirms-the-old-bucket.md)
+- [A cluster starts on a copy of its bucket that lacks acknowledged records](bugs/s3-outdated-copy-is-accepted.md)
+- [A store that runs through a move of the bucket keeps uploading to the old one](bugs/s3-running-store-misses-a-move.md)
+- [A failed connection to a bucket says only "error sending request"](bugs/s3-tls-error-names-no-cause.md)
+- [On a bucket that lists out of order, the archive's listing omits keys](bugs/s3-unordered-listing-omits-keys.md)
 - [Thousands of concurrent `erase` calls deliver no erasure](bugs/sdk-concurrent-erasures.md)
 - [`Client.erase` of a data frame erased its column labels](bugs/sdk-data-frame-erases-column-labels.md)
 - [Predictor discovery keeps queued SDK calls from timing out](bugs/sdk-discovery-defers-timeouts.md)

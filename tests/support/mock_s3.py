@@ -7,6 +7,7 @@ import threading
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from typing import Any
 from urllib.parse import parse_qs, unquote, urlsplit
 
 from expunge.config import S3Config
@@ -25,6 +26,8 @@ class MockS3(ThreadingHTTPServer):
         self.config = S3Config(f"http://127.0.0.1:{self.server_port}", "test", "mock-key-id", "mock-secret-key")
         self.objects: dict[str, bytes] = {}
         self.version_id: str | None = None
+        # Listings ascend by this function of the key.
+        self.get_sort_key: Callable[[str], Any] = str
         # Runs before each request, and may block. A status and an error code replace the response.
         self.intercept_request: Callable[[RequestHandler], tuple[int, str] | None] = lambda request: None
 
@@ -44,11 +47,11 @@ class RequestHandler(BaseHTTPRequestHandler):
         elif self.command == "PUT":
             objects[self.key] = self.body
             self.send_body(200, b"", {"x-amz-version-id": self.server.version_id} if self.server.version_id else {})
-        elif "delete" in self.query:
-            keys = re.findall("<Key>(.*?)</Key>", self.body.decode())
-            for key in keys:
-                objects.pop(key, None)
-            self.send_xml(200, "DeleteResult", "".join(f"<Deleted><Key>{key}</Key></Deleted>" for key in keys))
+        elif self.command == "DELETE":
+            objects.pop(self.key, None)
+            self.send_body(204, b"", {})
+        elif "delete" in self.query:  # Some services lack DeleteObjects.
+            self.send_error_document(400, "NotImplemented")
         elif "list-type" in self.query:
             self.send_listing()
         elif self.key not in objects:
@@ -60,7 +63,7 @@ class RequestHandler(BaseHTTPRequestHandler):
         else:
             self.send_body(200, objects[self.key], {})
 
-    do_GET = do_PUT = do_POST = handle_request  # noqa: N815
+    do_GET = do_DELETE = do_PUT = do_POST = handle_request  # noqa: N815
 
     def send_listing(self) -> None:
         query = {name: values[0] for name, values in self.query.items()}
@@ -77,7 +80,10 @@ class RequestHandler(BaseHTTPRequestHandler):
                     f"<Contents><Key>{key}</Key><Size>{len(data)}</Size>"
                     "<LastModified>2026-01-01T00:00:00Z</LastModified></Contents>"
                 )
-        keys = [key for key in items if key > offset]
+        get_sort_key = self.server.get_sort_key
+        keys = sorted(
+            (key for key in items if not offset or get_sort_key(key) > get_sort_key(offset)), key=get_sort_key
+        )
         content = "".join(items[key] for key in keys[:PAGE_SIZE])
         if len(keys) > PAGE_SIZE:
             content += f"<NextContinuationToken>{keys[PAGE_SIZE - 1]}</NextContinuationToken>"

@@ -55,6 +55,7 @@ def test_new_node_with_the_same_bucket_name_at_another_endpoint_is_refused(tmp_p
             wait_until(lambda: len(client.get_status().nodes) == 4)
         # This node starts while no peer can answer.
         nodes.stop_nodes("abcd")
+        (tmp_path / "d" / "bucket-marker").unlink()  # With it, the node would not start at all.
         cluster_keys = nodes.cluster_keys
         nodes.cluster_keys = archive_key + format_s3_config(other_s3.config).removeprefix("[cluster]\n")
         nodes.launch_nodes("d", "abcd")

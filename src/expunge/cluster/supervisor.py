@@ -16,6 +16,7 @@ from msgspec.structs import replace
 
 from expunge.client.description import DESCRIPTION_FILE_NAME, ClusterDescription, ProcessDescription
 from expunge.cluster.archive_location import check_archive_location, claim_lost_archive, inherit_id_rules
+from expunge.cluster.bucket_confirmation import BucketConfirmer
 from expunge.cluster.defaults import fetch_leader_identity, wait_for_cluster_identity
 from expunge.cluster.deployment import Deployment, read_model_version, read_stored_cluster
 from expunge.cluster.files import write_private_file
@@ -31,12 +32,7 @@ from expunge.config import NodeConfig, ProcessSettings, Role
 from expunge.errors import ExpungeError, InvalidInputError
 from expunge.services.identity import describe_object_store
 from expunge.services.leader_client import LeaderClient
-from expunge.services.peer_storage import (
-    check_peer_archive,
-    check_peer_bucket,
-    wait_for_cluster_storage,
-    wait_for_peer_bucket,
-)
+from expunge.services.peer_storage import check_peer_archive, wait_for_cluster_storage
 from expunge.services.trainer.heartbeats import MONITOR_INTERVAL_SECONDS, HeartbeatMonitor
 
 if TYPE_CHECKING:
@@ -62,6 +58,7 @@ class Supervisor:
         self._processes: dict[SupervisedProcess, asyncio.Task[None]] = {}
         self._etcd_members: dict[NodeConfig, ManagedEtcd] = {}
         self._synchronizer = QuorumSynchronizer(deployment)
+        self._bucket_confirmer = BucketConfirmer(deployment, self._synchronizer)
         self._pid_changed = asyncio.Event()
 
     @asynccontextmanager
@@ -74,9 +71,12 @@ class Supervisor:
             self._heartbeats = HeartbeatMonitor(lambda pid: any(item.get_pid() == pid for item in self._processes))
             servers.callback(self._heartbeats.close)
             for node in self._list_served_nodes():
-                server = serve_supervisor_port(self._deployment, node, self._synchronizer, self._etcd_members.get)
+                server = serve_supervisor_port(
+                    self._deployment, node, self._synchronizer, self._bucket_confirmer, self._etcd_members.get
+                )
                 await servers.enter_async_context(server)
-            jobs = [self._rotate_logs(), self._restart_blocked_trainers()]
+            await servers.enter_async_context(self._bucket_confirmer)
+            jobs = [self._bucket_confirmer.repeat_checks(), self._rotate_logs(), self._restart_blocked_trainers()]
             if self._deployment.node_name is not None:
                 jobs.append(self._synchronizer.follow_peers())
             sqlite_path = self._deployment.get_sqlite_path()
@@ -256,7 +256,6 @@ def run_deployment(deployment: Deployment, on_ready: Callable[[ClusterDescriptio
     soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     open_file_limit = MAX_OPEN_FILES if hard_limit == resource.RLIM_INFINITY else min(MAX_OPEN_FILES, hard_limit)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft_limit, open_file_limit), hard_limit))
-    asyncio.run(check_peer_bucket(processes[0]))
     is_new_cluster = is_new_directory
     if deployment.node_name and is_new_cluster:
         asyncio.run(check_peer_archive(processes[0]))
@@ -348,9 +347,6 @@ async def _supervise_until_signal(
             asyncio.get_running_loop().add_signal_handler(signal_number, handle_stop_signal)
     async with asyncio.TaskGroup() as task_group:
         followers = [task_group.create_task(follow_peers(lambda: _find_inherited_deployment(deployment)))]
-        if deployment.node_name and deployment.config.cluster.s3:
-            settings = deployment.list_processes()[0]
-            followers.append(task_group.create_task(follow_peers(lambda: wait_for_peer_bucket(settings))))
         await asyncio.wait([task])
         for follower in followers:
             follower.cancel()

@@ -4,18 +4,13 @@ from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 from typing import TYPE_CHECKING
 
+from expunge.cluster.bucket_confirmation import BucketConfirmer
 from expunge.cluster.deployment import Deployment
 from expunge.cluster.etcd.start_counters import ExchangeCounter, GetMemberState
 from expunge.cluster.quorum_synchronizer import QuorumSynchronizer
 from expunge.config import NodeConfig
 from expunge.errors import UnavailableError
-from expunge.services.peer_storage import (
-    FindBucketProbe,
-    GetStorageReport,
-    StorageReport,
-    create_storage_report,
-    find_bucket_probe,
-)
+from expunge.services.peer_storage import GetStorageReport, StorageReport, create_storage_report
 from expunge.storage.quorum_view import DeclareDiskCurrent, ExchangeQuorum, JoinRestoredCluster, SupervisorReport
 from expunge.transport.rpc import RpcServer
 
@@ -28,6 +23,7 @@ async def serve_supervisor_port(
     deployment: Deployment,
     node: NodeConfig,
     synchronizer: QuorumSynchronizer,
+    bucket_confirmer: BucketConfirmer,
     find_etcd: Callable[[NodeConfig], "ManagedEtcd | None"],
 ) -> AsyncIterator[None]:
     def get_etcd() -> "ManagedEtcd":
@@ -52,7 +48,7 @@ async def serve_supervisor_port(
             ExchangeQuorum: exchange_quorum,
             JoinRestoredCluster: synchronizer.join_restored_cluster,
             GetStorageReport: get_storage_report,
-            FindBucketProbe: lambda probe: find_bucket_probe(deployment.config.cluster, deployment.secrets, probe),
+            **bucket_confirmer.get_handlers(),
             DeclareDiskCurrent: synchronizer.declare_disk_current,
             ExchangeCounter: lambda request: get_etcd().counters.handle_exchange(request),
             GetMemberState: lambda _: get_etcd().read_member_state(),

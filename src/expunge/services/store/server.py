@@ -15,7 +15,6 @@ from expunge.errors import ForbiddenError, UnavailableError
 from expunge.protocol import PollSweep, Request, SweepView
 from expunge.services.identity import create_identity
 from expunge.services.leader_client import LeaderClient
-from expunge.services.peer_storage import check_upload_endpoint
 from expunge.services.store.bucket_directory import BucketDirectory
 from expunge.services.store.bucket_verifier import BucketVerifier
 from expunge.services.store.catalog_copy import CatalogWriter
@@ -37,6 +36,7 @@ from expunge.services.store.references import References
 from expunge.services.store.repairer import Repairer
 from expunge.services.store.restore_service import create_restore_handlers
 from expunge.services.store.sweeper import Sweeper
+from expunge.services.store.upload_check import check_upload_bucket
 from expunge.services.store.write_behind import WriteBehind
 from expunge.services.sums.protocol import ClusterLayout, GetClusterLayout
 from expunge.services.worker.relay import WorkerRelay, list_relay_tokens
@@ -95,7 +95,6 @@ class Store:
         if settings.is_restoring:
             handlers |= create_restore_handlers(settings, self._disk_id, self._directory, self._service.is_swept)
         self._bucket: tuple[BucketDirectory, Sweeper] | None = None
-        self._is_endpoint_checked = settings.is_restoring or settings.is_local_cluster
         if bucket := open_bucket(settings):
             directory = BucketDirectory(
                 bucket,
@@ -105,7 +104,7 @@ class Store:
                 options.late_upload_seconds,
             )
             self._bucket = (directory, Sweeper(directory, self._references, self._objects))
-            handlers[UploadObject] = functools.partial(self._upload_object, directory)
+            handlers[UploadObject] = functools.partial(self._upload_object, directory, pool)
             handlers[ReportCorruptCopy] = functools.partial(self._record_suspect_key, directory)
         handlers[RecoverBatches] = functools.partial(self._recover_batches, bucket)
         self._catalog_writer = CatalogWriter(settings.node_directory, bucket)
@@ -187,11 +186,8 @@ class Store:
         for step in (verifier.verify_keys, self._repairer.check_index_and_peers):
             tasks.create_task(repeat_forever(step, self._options.repair_interval_seconds))
 
-    async def _upload_object(self, directory: BucketDirectory, request: UploadObject) -> None:
-        """An upload follows a leader's attempt, so the peers that were down at the node's start can answer by now."""
-        if not self._is_endpoint_checked and (s3 := self._settings.config.cluster.s3):
-            await check_upload_endpoint(self._settings, s3.endpoint)
-            self._is_endpoint_checked = True
+    async def _upload_object(self, directory: BucketDirectory, pool: RpcPool, request: UploadObject) -> None:
+        await check_upload_bucket(self._settings, pool)
         await directory.upload_object(request)
 
     async def _record_suspect_key(self, directory: BucketDirectory, request: ReportCorruptCopy) -> None:

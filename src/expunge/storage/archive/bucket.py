@@ -7,7 +7,7 @@ import obstore
 
 from expunge.config import S3Config
 from expunge.errors import NotFoundError, UnavailableError
-from expunge.storage.bucket.s3_client import create_store, translate_errors
+from expunge.storage.bucket.s3_client import create_store, delete_keys, translate_errors
 from expunge.storage.bucket.s3_listing import list_directory_async
 
 
@@ -36,8 +36,7 @@ class BucketFiles:
             return await list_directory_async(self._root_store, f"{self._prefix}/{directory}")
 
     async def delete_files(self, keys: list[str]) -> None:
-        with _raise_unavailable():
-            await obstore.delete_async(self._store, keys)
+        await delete_keys(self._store, keys)
 
 
 @contextlib.contextmanager

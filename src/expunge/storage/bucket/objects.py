@@ -15,7 +15,8 @@ from expunge.config import BucketPrefix, S3Config, Secrets
 from expunge.errors import NotFoundError, UnavailableError
 from expunge.storage.bucket import s3_client
 from expunge.storage.bucket.owners import OwnerRecords
-from expunge.storage.bucket.s3_client import S3Error, create_store, translate_errors
+from expunge.storage.bucket.s3_client import S3Error, create_store, delete_keys, translate_errors
+from expunge.storage.bucket.s3_listing import check_key_order
 from expunge.storage.owner import ClusterLocation, Owner
 
 SAFETY_CHECK_INTERVAL_SECONDS = 10
@@ -111,7 +112,8 @@ class Bucket:
             with translate_errors():
                 keys = [item["path"] async for page in obstore.list(self._store, chunk_size=1000) for item in page]
         finally:
-            await self._delete_keys([probe_key])
+            await delete_keys(self._store, [probe_key])
+        check_key_order(keys)
         if probe_key not in keys:
             raise S3Error(f"S3: the listing of {len(keys)} keys is incomplete, because it lacks {probe_key=}")
         return [key for key in keys if not key.startswith(_PROBE_KEY_PREFIX)]
@@ -119,17 +121,7 @@ class Bucket:
     async def delete(self, keys: Sequence[str]) -> None:
         """Delete `keys`, some of which may be absent."""
         await self._check_safety()
-        await self._delete_keys(keys)
-
-    async def _delete_keys(self, keys: Sequence[str]) -> None:
-        """Some services report an absent key as an error, which hides the results of the other keys."""
-        try:
-            with translate_errors():
-                await obstore.delete_async(self._store, keys)
-        except NotFoundError:
-            if len(keys) > 1:
-                await self._delete_keys(keys[: len(keys) // 2])
-                await self._delete_keys(keys[len(keys) // 2 :])
+        await delete_keys(self._store, keys)
 
     async def _check_safety(self) -> None:
         async with self._safety_check_lock:
@@ -150,7 +142,7 @@ class Bucket:
         key = _create_probe_key()
         with translate_errors():
             version = (await obstore.put_async(self._store, key, b""))["version"]
-        await self._delete_keys([key])
+        await delete_keys(self._store, [key])
         if version in (None, "null"):
             return None
         with contextlib.suppress(NotFoundError):

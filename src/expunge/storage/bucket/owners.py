@@ -6,12 +6,10 @@ tombstone_key, such as production and a rehearsed restore, therefore need differ
     PREFIX/FINGERPRINT-ID/                      the objects of one cluster
     PREFIX/FINGERPRINT/                         the objects of a cluster that release 0.1 created
     PREFIX/FINGERPRINT-owners/FINGERPRINT-ID    the Owner of that prefix, as JSON
-    PREFIX/FINGERPRINT-probes/RANDOM            empty; exists while a node checks that its peers see its bucket
 """
 
 import contextlib
-from collections.abc import AsyncIterator, Mapping
-from secrets import token_hex
+from collections.abc import Mapping
 
 import msgspec
 import obstore
@@ -90,34 +88,6 @@ class OwnerRecords:
 
     def has_objects(self, prefix_name: str) -> bool:
         return any(name != IDENTITY_FILE_NAME for name in list_directory(self._root_store, prefix_name, max_count=2))
-
-
-class BucketProbes:
-    """Every method raises UnavailableError if the bucket does not answer."""
-
-    def __init__(self, config: S3Config, secrets: Secrets, timeout_seconds: float) -> None:
-        directory = f"{compute_key_fingerprint(bytes.fromhex(secrets.tombstone_key)).hex()}-probes"
-        self._store = create_store(config, directory, timeout_seconds, retry_timeout_seconds=0)
-
-    @contextlib.asynccontextmanager
-    async def create_probe(self) -> AsyncIterator[str]:
-        """Yield the name of a new object, which no copy of the bucket has."""
-        name = token_hex(16)
-        try:
-            with translate_errors():
-                await obstore.put_async(self._store, name, b"")
-            yield name
-        finally:
-            with contextlib.suppress(NotFoundError, UnavailableError), translate_errors():
-                await obstore.delete_async(self._store, [name])
-
-    async def has_probe(self, name: str) -> bool:
-        try:
-            with translate_errors():
-                await obstore.get_async(self._store, name)
-        except NotFoundError:
-            return False
-        return True
 
 
 def is_prefix_owner(prefix: BucketPrefix, cluster: ClusterLocation, recorded: Owner) -> bool:

@@ -3,19 +3,26 @@
 A client takes its endpoints and credentials from the configuration alone, and uses no proxy.
 """
 
+import asyncio
 import contextlib
 import os
 import re
-from collections.abc import Iterator
+import ssl
+from collections.abc import Iterator, Sequence
 from datetime import timedelta
-from typing import Any
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
 
 import msgspec
+import obstore
 from obstore.exceptions import BaseError
 from obstore.store import S3Store
 
 from expunge.config import S3Config
-from expunge.errors import NotFoundError, UnavailableError
+from expunge.errors import InvalidInputError, NotFoundError, UnavailableError
+
+if TYPE_CHECKING:
+    from obstore.store import ClientConfig
 
 REQUEST_TIMEOUT_SECONDS = 20
 # S3 answers SlowDown while it scales a prefix to a higher request rate, and asks for exponential backoff.
@@ -25,6 +32,7 @@ MAX_BACKOFF_SECONDS = 3
 _MAX_RETRY_COUNT = 100
 _CONNECT_TIMEOUT_SECONDS = 2
 _MAX_MESSAGE_LENGTH = 1000
+_CONCURRENT_DELETE_COUNT = 16
 
 
 class S3Error(UnavailableError):
@@ -49,15 +57,19 @@ def create_store(
         options["aws_endpoint_url_sts"] = options.pop("sts_endpoint")
     # Without credentials, obstore would query EC2's metadata address, which the configuration has not named.
     options.setdefault("metadata_endpoint", config.endpoint)
+    client_options: ClientConfig = {
+        "allow_http": config.endpoint.startswith("http://"),
+        "timeout": timedelta(seconds=timeout_seconds),
+        "connect_timeout": timedelta(seconds=_CONNECT_TIMEOUT_SECONDS),
+    }
+    if ca_file := options.pop("ca_file", None):
+        client_options["root_certificate"] = _read_authorities(ca_file)
     with _hide_client_variables():
         return S3Store(
             **options,
             virtual_hosted_style_request=False,
-            client_options={
-                "allow_http": config.endpoint.startswith("http://"),
-                "timeout": timedelta(seconds=timeout_seconds),
-                "connect_timeout": timedelta(seconds=_CONNECT_TIMEOUT_SECONDS),
-            },
+            disable_bulk_delete=True,  # Some services lack DeleteObjects.
+            client_options=client_options,
             retry_config={
                 "max_retries": _MAX_RETRY_COUNT if retry_timeout_seconds else 0,
                 "retry_timeout": timedelta(seconds=retry_timeout_seconds),
@@ -68,6 +80,31 @@ def create_store(
                 },
             },
         )
+
+
+def _read_authorities(ca_file: str) -> bytes:
+    try:
+        ssl.create_default_context(cafile=ca_file)  # obstore ignores a file without a certificate.
+        return Path(ca_file).read_bytes()
+    except OSError as error:
+        raise InvalidInputError(f"the bucket's {ca_file=} is not a readable PEM certificate: {error}") from error
+
+
+async def delete_keys(store: S3Store, keys: Sequence[str]) -> None:
+    """Delete `keys`, some of which may be absent, with one request each. The first failure ends the deletion."""
+    remaining_keys = iter(keys)
+
+    async def delete_remaining_keys() -> None:
+        for key in remaining_keys:
+            with contextlib.suppress(NotFoundError), translate_errors():
+                await obstore.delete_async(store, key)
+
+    try:
+        async with asyncio.TaskGroup() as tasks:
+            for _ in keys[:_CONCURRENT_DELETE_COUNT]:
+                tasks.create_task(delete_remaining_keys())
+    except ExceptionGroup as errors:
+        raise errors.exceptions[0] from None
 
 
 @contextlib.contextmanager
@@ -88,7 +125,10 @@ def translate_errors() -> Iterator[None]:
         yield
     except (BaseError, OSError) as error:
         # obstore has the status and the error document only in its text, which ends with a Rust debug dump.
-        text = " ".join(str(error).partition("Debug source:")[0].split()) or "the request timed out"
+        text, _, dump = " ".join(str(error).split()).partition(" Debug source:")
+        text = text or "the request timed out"
+        if text.endswith("error sending request"):
+            text += _describe_connection_error(dump)
         status_match = re.search(r"status code: (\d{3})", text)
         code_match = re.search(r"(?:<Code>|\(code: )([\w.]+)", text)
         error_code = code_match[1] if code_match else ""
@@ -97,3 +137,13 @@ def translate_errors() -> Iterator[None]:
         if error_code in ("NoSuchKey", "NoSuchVersion"):
             raise NotFoundError(message) from error
         raise S3Error(message, int(status_match[1]) if status_match else 0, error_code) from error
+
+
+def _describe_connection_error(dump: str) -> str:
+    """Return the innermost cause in `dump`: the message of an OS error, or the name of a TLS error."""
+    if os_match := re.search(r'message: "([^"]*)"', dump):
+        return f": {os_match[1]}"
+    cause = ": ".join(re.findall(r"[A-Z]\w+", dump.rpartition("error: ")[2])[:2]) if " error: " in dump else ""
+    if "UnknownIssuer" in cause:
+        return f": TLS {cause}; set the bucket's ca_file to the certificate of its authority"
+    return f": {'TLS ' if 'InvalidData' in dump else ''}{cause}" if cause else ""

@@ -10,8 +10,11 @@ reply is therefore no evidence. A listing is complete once one of these holds:
 
 The third is the last resort, because it needs permission to write, and obstore rejects a page in which another program
 has a key such as `a//b`. It covers an empty prefix, and services that list a directory whose keys have been deleted.
+
+All three rely on the order of the keys, so each page is checked for it.
 """
 
+import itertools
 import math
 from collections.abc import Generator, Sequence
 from typing import TYPE_CHECKING, Literal, NamedTuple
@@ -47,6 +50,7 @@ def list_directory(root_store: S3Store, directory: str, max_count: float = math.
             if request.kind == "page":
                 pages = obstore.list(root_store, request.path, offset=request.offset, chunk_size=_PAGE_SIZE)
                 reply = [item["path"] for item in next(pages, [])]
+                check_key_order(reply, request.offset)
             elif request.kind == "entries":
                 reply = _get_entries(obstore.list_with_delimiter(root_store, request.path))
             else:
@@ -67,6 +71,7 @@ async def list_directory_async(root_store: S3Store, directory: str) -> list[str]
             if request.kind == "page":
                 pages = obstore.list(root_store, request.path, offset=request.offset, chunk_size=_PAGE_SIZE)
                 reply = [item["path"] for item in await anext(pages, [])]
+                check_key_order(reply, request.offset)
             elif request.kind == "entries":
                 reply = _get_entries(await obstore.list_with_delimiter_async(root_store, request.path))
             else:
@@ -75,6 +80,16 @@ async def list_directory_async(root_store: S3Store, directory: str) -> list[str]
                 request = requests.send(reply)
             except StopIteration as result:
                 return list(result.value)
+
+
+def check_key_order(keys: Sequence[str], offset: str | None = None) -> None:
+    """Raise S3Error unless `keys` ascend from `offset`. In any other order, no key shows where a listing has ended."""
+    for previous_key, key in itertools.pairwise([offset or "", *keys]):
+        if previous_key > f"{key}/":  # obstore removes a trailing slash.
+            raise S3Error(
+                f"S3: the listing has {key!r} after {previous_key!r}. Expunge needs listings in ascending order of the"
+                " keys' bytes, and the start-after parameter of ListObjectsV2"
+            )
 
 
 def _get_entries(result: "ListResult[Sequence[ObjectMeta]]") -> list[str]:

@@ -1,0 +1,58 @@
+"""Empty objects with random names, which no earlier copy of the bucket has. See `cluster/bucket_confirmation.py`.
+
+PREFIX/FINGERPRINT-probes/RANDOM     exists while a node checks that a peer sees its bucket
+PREFIX/FINGERPRINT-markers/RANDOM    is never deleted, because a node may return to a snapshot that names it
+"""
+
+import contextlib
+from collections.abc import AsyncIterator
+from secrets import token_hex
+
+import obstore
+
+from expunge.config import S3Config, Secrets
+from expunge.data.tombstones.keys import compute_key_fingerprint
+from expunge.errors import NotFoundError, UnavailableError
+from expunge.storage.bucket.s3_client import create_store, delete_keys, translate_errors
+
+
+class BucketProbes:
+    """Every method raises UnavailableError if the bucket does not answer."""
+
+    def __init__(self, config: S3Config, secrets: Secrets, timeout_seconds: float) -> None:
+        self._fingerprint = compute_key_fingerprint(bytes.fromhex(secrets.tombstone_key)).hex()
+        self._store = create_store(config, "", timeout_seconds, retry_timeout_seconds=0)
+
+    @contextlib.asynccontextmanager
+    async def create_probe(self) -> AsyncIterator[str]:
+        name = token_hex(16)
+        key = f"{self._fingerprint}-probes/{name}"
+        try:
+            await self._write_object(key)
+            yield name
+        finally:
+            with contextlib.suppress(UnavailableError):
+                await delete_keys(self._store, [key])
+
+    async def has_probe(self, name: str) -> bool:
+        return await self._has_object(f"{self._fingerprint}-probes/{name}")
+
+    async def create_marker(self) -> str:
+        name = token_hex(16)
+        await self._write_object(f"{self._fingerprint}-markers/{name}")
+        return name
+
+    async def has_marker(self, name: str) -> bool:
+        return await self._has_object(f"{self._fingerprint}-markers/{name}")
+
+    async def _write_object(self, key: str) -> None:
+        with translate_errors():
+            await obstore.put_async(self._store, key, b"")
+
+    async def _has_object(self, key: str) -> bool:
+        try:
+            with translate_errors():
+                await obstore.get_async(self._store, key)
+        except NotFoundError:
+            return False
+        return True
