@@ -11,6 +11,7 @@ iteration, individual erasure and ingest job.
 
 - [One check for every id](decisions/id-spellings.md)
 - [Totals and files of records in erasure lists](decisions/erasure-list-checks.md)
+- [One grammar for erasure lists, and a count for the rest](decisions/list-grammar.md)
 - [Reading users' files](decisions/file-import.md)
 - [Exports that import as what they were](decisions/export-round-trip.md)
 - [Deleted rows and missing ids in a source](decisions/deleted-rows.md)
@@ -176,8 +177,6 @@ iteration, individual erasure and ingest job.
 - [An unpromoted plug-in that hangs in its constructor delays the promoted retrains](bugs/jobs-hung-constructor.md)
 - [A plug-in's import runs beside another plug-in's training](bugs/jobs-plug-in-import-runs-at-once.md)
 - [A build's hanging job keeps the only slot from a wave](bugs/jobs-protected-job-blocks-only-slot.md)
-- [`erase --file` misreads a line that has exactly the form of another kind](bugs/lists-line-has-the-form-of-another-kind.md)
-- [`erase --file` refuses a request with an unusual name as a total](bugs/lists-unusual-name-is-refused.md)
 - [Behind nginx, an ingest can get 502 while a node is down and no controller leads](bugs/nginx-ingest-gets-502-without-leader.md)
 - [Behind nginx, an ingest without two stores reports a timeout of the gateways](bugs/nginx-ingest-hides-store-loss.md)
 - [An empty node can join a rehearsal that runs on one of the first five entries of `nodes`](bugs/quorum-empty-node-proposes-rehearsal.md)
@@ -392,6 +391,9 @@ iteration, individual erasure and ingest job.
 - [The counts of a summary below a list are erased](bugs/lists-summary-below-numeric-ids.md)
 - [`erase --file` erased a subtotal that sums its group](bugs/lists-summed-subtotal-is-erased.md)
 - [`erase --file` misread joined tables of lower-case words, and a swapped first row](bugs/lists-swapped-columns-of-one-form.md)
+- [`erase --file` misreads a line that has exactly the form of another kind](bugs/lists-line-has-the-form-of-another-kind.md)
+- [`erase --file` refuses a request with an unusual name as a total](bugs/lists-unusual-name-is-refused.md)
+- [A mistyped flag, or the value of a flag, was erased as a user](bugs/cli-flag-is-erased-as-a-user.md)
 - [`erase --file` took an unusual id above the header for a title](bugs/lists-unusual-id-above-header.md)
 - [`audit --records` fails a correct plug-in, and `plan` approves a refused placement](bugs/models-audit-threads-and-planned-placement.md)
 - [Nodes and workers check the plug-in of the wrong ensemble](bugs/models-plug-in-of-wrong-ensemble.md)

@@ -42,3 +42,8 @@ About one of 1,000 lists with first names before the ids ends with so short an i
 
 - tests/cli/test_erasure_lists.py::test_subtotal_or_header_among_the_requests_is_refused
 - tests/cli/test_erasure_lists.py::test_line_with_the_form_of_another_kind_is_read_correctly_or_refused (expected to fail)
+
+## Fixed in 0.8.0
+
+Such a list now needs `--count` or an answer at a terminal, and is then read as it is. With long ids, a name no longer matters.
+[The grammar](../decisions/list-grammar.md) has the rule, and the cases that no program can decide.

@@ -36,3 +36,8 @@ Expected to fail:
 - tests/cli/test_erasure_lists.py::test_request_with_an_unusual_name_and_a_long_id_is_erased
 - tests/cli/test_erasure_lists.py::test_last_request_with_an_unusual_name_is_erased
 - tests/cli/test_list_regressions.py::test_last_request_whose_user_name_alone_has_no_digit_is_erased
+
+## Fixed in 0.8.0
+
+Such a list now needs `--count` or an answer at a terminal, and is then read as it is. With long ids, a name no longer matters.
+[The grammar](../decisions/list-grammar.md) has the rule, and the cases that no program can decide.

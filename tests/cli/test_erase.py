@@ -29,7 +29,7 @@ def list_sent_ids(cluster: FakeCluster) -> list[list[str]]:
 
 async def test_ids_stay_as_typed(cluster: FakeCluster) -> None:
     user_ids = ["007", "1e3", "-5", "None", "[1]", "aB", "true", "@name", "9007199254740993"]
-    result = await run_erase(cluster, *user_ids, "--", "--json", "--help")
+    result = await run_erase(cluster, "--verbatim-ids", *user_ids, "--", "--json", "--help")
     assert list_sent_ids(cluster) == [[*user_ids, "--json", "--help"]]
     assert "Ids that matched nothing: 1 of 11" in result.stdout
 
@@ -38,35 +38,38 @@ async def test_ids_stay_as_typed(cluster: FakeCluster) -> None:
 async def test_file_may_have_a_bom_and_crlf(cluster: FakeCluster, tmp_path: Path, encoding: str) -> None:
     path = tmp_path / "ids.txt"
     path.write_bytes("007\r\n\r\nzoë\u2028x\r\n007\r\n a ".encode(encoding))
-    await run_erase(cluster, "--file", path, "--verbatim-ids", "--encoding", encoding.removesuffix("-sig"))
+    await run_erase(
+        cluster, "--file", path, "--count", 4, "--verbatim-ids", "--encoding", encoding.removesuffix("-sig")
+    )
     assert list_sent_ids(cluster) == [["007", "zoë\u2028x", " a "]]
 
 
 async def test_all_chunks_are_submitted_before_any_is_awaited(cluster: FakeCluster) -> None:
-    user_ids = [str(number) for number in range(100_001)]
+    user_ids = [str(number) for number in range(10**7, 10**7 + 100_001)]
     result = await run_erase(cluster, "--file", "-", "--wait", "purged", "--json", stdin="\n".join(user_ids))
     assert list_sent_ids(cluster) == [user_ids[:100_000], user_ids[100_000:]]
-    assert [request.method for request in cluster.gateways[0].requests[:2]] == ["POST", "POST"]
+    assert [request.path for request in cluster.gateways[0].requests[:4]] == ["/v1/id-checks"] * 2 + [
+        "/v1/erasures"
+    ] * 2
     output = json.loads(result.stdout)
     assert (output["state"], output["matched_records"], len(output["erasures"])) == ("purged", 14, 2)
 
 
 async def test_record_ids_do_not_erase_the_user(cluster: FakeCluster) -> None:
     await run_erase(cluster, "u1", "--record-id", "01", "--record-id", "[2]")
-    assert cluster.gateways[0].requests[0].decode_body() == {
+    assert cluster.list_requests("/v1/erasures")[0].decode_body() == {
         "user_ids": [],
         "records": [{"user_id": "u1", "record_id": "01"}, {"user_id": "u1", "record_id": "[2]"}],
     }
 
 
 @pytest.mark.parametrize("content", [None, b"", b"\xe9", b"PAR1\0", b"Kunde\n1\n2\n", b"7\n1.2E+17\n"])
-async def test_unusable_file_sends_nothing(cluster: FakeCluster, tmp_path: Path, content: bytes | None) -> None:
+async def test_unusable_file_erases_nothing(cluster: FakeCluster, tmp_path: Path, content: bytes | None) -> None:
     path = tmp_path / "ids.txt"
     if content is not None:
         path.write_bytes(content)
     result = await run_erase(cluster, "--file", path)
-    assert (result.returncode, len(result.stderr.splitlines())) == (1, 1)
-    assert not cluster.gateways[0].requests
+    assert (result.returncode, result.stderr.count("rror:"), list_sent_ids(cluster)) == (1, 1, [])
 
 
 @pytest.mark.parametrize("results_name", ["ids.txt", "ids.txt/results.csv"])
@@ -77,7 +80,7 @@ async def test_unusable_results_path_sends_nothing(cluster: FakeCluster, tmp_pat
     assert (cluster.gateways[0].requests, path.read_text()) == ([], "7\n")
 
 
-async def test_failed_preview_keeps_the_erasure_id_and_the_results(cluster: FakeCluster, tmp_path: Path) -> None:
+async def test_counted_list_needs_no_preview(cluster: FakeCluster, tmp_path: Path) -> None:
     answer_request = cluster.gateways[0].handler
 
     async def refuse_previews(request):
@@ -88,11 +91,13 @@ async def test_failed_preview_keeps_the_erasure_id_and_the_results(cluster: Fake
         return await answer_request(request)
 
     cluster.gateways[0].handler = refuse_previews
-    arguments = ("--file", "-", "--wait", "retrained", "--results", tmp_path / "results.csv", "--timeout-seconds", 1)
-    result = await run_erase(cluster, *arguments, stdin="auth0|61\n")
-    assert (result.returncode, list_sent_ids(cluster)) == (1, [["auth0|61"]])
+    arguments = ("--file", "-", "--results", tmp_path / "results.csv", "--timeout-seconds", 1)
+    result = await run_erase(cluster, *arguments, stdin="Requests\nuser_id\nauth0|61\n")
+    assert (result.returncode, list_sent_ids(cluster)) == (1, [])
+    assert "no record can be read" in result.stderr
+    result = await run_erase(cluster, *arguments, "--count", 1, stdin="Requests\nuser_id\nauth0|61\n")
+    assert (result.returncode, list_sent_ids(cluster)) == (0, [["auth0|61"]])
     assert "auth0|61" in (tmp_path / "results.csv").read_text()
-    assert "each line was erased as one id (erasure e1)" in result.stderr
 
 
 @pytest.mark.parametrize(("as_json", "expected"), [(False, b"zo\\xeb\n"), (True, '"zoë"\n'.encode())])

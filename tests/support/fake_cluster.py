@@ -118,6 +118,8 @@ class FakeCluster:
             id_count = len(request.decode_body()["user_ids"])
             matches = {"matched_records": [0] * id_count, "is_already_erased": [False] * id_count}
             return create_reply(matches | {"total_matched_records": 0})
+        if request.path == "/v1/id-checks":
+            return create_reply({"user_ids": request.decode_body()["user_ids"]})
         if request.path == "/v1/damaged-id-searches":
             return create_reply({"damaged_ids": []})
         if request.path.startswith("/v1/erasures"):

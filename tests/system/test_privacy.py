@@ -88,7 +88,7 @@ def test_preview_erases_nothing_and_agrees_with_the_results(client, run_command,
     assert client.get_status().erasure_sequence == sequence
 
     for _ in range(2):  # A repeat joins the erasure, and so has its results.
-        assert "Records removed: 11" in run_command("erase", "--file", path, "--results", results_path)
+        assert "Records removed: 11" in run_command("erase", "--file", path, "--count", 5, "--results", results_path)
         assert read_results(results_path) == [("u0", "erased", 6), ("u1", "erased", 5), *unmatched]
 
 

@@ -12,10 +12,9 @@ from typing import NamedTuple
 from cyclopts import Parameter
 
 from expunge.api import MAX_ERASURE_IDS
-from expunge.data.records.id_lists import UserIdEntry, check_listed_ids
 from expunge.data.records.ids import trim_id
 from expunge.errors import InvalidInputError
-from expunge.files.lists.list_ambiguities import Ambiguity
+from expunge.files.lists.listed_ids import UserIdEntry, check_listed_ids
 from expunge.files.lists.user_id_mapping import UserIdMapping
 
 
@@ -24,11 +23,11 @@ from expunge.files.lists.user_id_mapping import UserIdMapping
 class UserFileOptions(UserIdMapping):
     """The flags that describe the files of `--file`."""
 
+    count: int | None = None
+    """The number of requests that the list's source states. A list with a line of two readings needs it."""
+
 
 DEFAULT_USER_FILE_OPTIONS = UserFileOptions()
-# Word processors replace the hyphens of a flag with these.
-_TYPOGRAPHIC_DASHES = "\u2010-\u2015\u2212\ufe58\ufe63\uff0d"
-_TYPOGRAPHIC_FLAG = re.compile(f"[{_TYPOGRAPHIC_DASHES}][-{_TYPOGRAPHIC_DASHES}]*(?:[A-Za-z]|$)")
 _LIST_FILE_NAME = re.compile(r"-|.*\.(?:csv|tsv|txt|jsonl?|xlsx?|parquet)(?:\.gz)?", re.IGNORECASE)
 
 
@@ -48,8 +47,6 @@ class UserChunk(NamedTuple):
     user_ids: list[str]
     sources: list[Source]
     verbatim_ids: bool = False
-    # The first chunk has those of all files.
-    ambiguities: Sequence[Ambiguity] = ()
 
     @contextlib.contextmanager
     def locate_errors(self, note: str = "") -> Iterator[None]:
@@ -63,18 +60,22 @@ class UserChunk(NamedTuple):
             raise InvalidInputError(f"{message} ({note})" if note else message) from None
 
 
+class UserList(NamedTuple):
+    chunks: list[UserChunk]
+    # The first line that has a second reading, and that reading.
+    ambiguity: str | None
+    # The texts above the requests of each file that could be ids.
+    skipped_texts: dict[str, Source]
+
+    @property
+    def id_count(self) -> int:
+        return sum(len(chunk.user_ids) for chunk in self.chunks)
+
+
 def _read_arguments(arguments: Sequence[str], mapping: UserIdMapping) -> list[UserIdEntry]:
     """Return the ids of `arguments`, after the checks of a file's ids."""
     user_ids = map(trim_id, arguments) if mapping.trim_ids else arguments
     entries = [UserIdEntry(user_id, position) for position, user_id in enumerate(user_ids, start=1)]
-    for user_id, position in entries:
-        if _TYPOGRAPHIC_FLAG.match(user_id):
-            raise InvalidInputError(
-                f"user id {position} looks like a flag, but starts with a typographic dash; type two hyphens instead,"
-                " or list it in a --file if it is an id"
-            )
-        if user_id.startswith("--") and not arguments[position - 1].startswith("--"):
-            raise InvalidInputError(f"user id {position} looks like a flag; delete the invisible character before it")
     if mapping.verbatim_ids:
         return entries
     for user_id, position in entries:
@@ -89,33 +90,47 @@ def _read_arguments(arguments: Sequence[str], mapping: UserIdMapping) -> list[Us
     return entries
 
 
-def read_user_chunks(arguments: Sequence[str], paths: Sequence[Path], mapping: UserIdMapping) -> list[UserChunk]:
+def read_user_list(arguments: Sequence[str], paths: Sequence[Path], options: UserFileOptions) -> UserList:
     """Read every file before anything is sent, and say on standard error how each was read."""
+    if arguments and paths:
+        raise InvalidInputError(
+            "give either user ids or --file, not both; a flag such as --yes takes no value, and each file needs a"
+            " --file of its own"
+        )
     sources: dict[str, Source] = {}
-    ambiguities: list[Ambiguity] = []
-    for user_id, position in _read_arguments(arguments, mapping):
+    skipped_texts: dict[str, Source] = {}
+    ambiguity, request_count = None, len(arguments)
+    for user_id, position in _read_arguments(arguments, options):
         sources.setdefault(user_id, Source("", position))
     for path in paths:
         # The readers load Arrow, which an erasure of arguments does not need.
         from expunge.files.lists.user_ids import read_user_ids
 
-        entries, description, file_ambiguities = read_user_ids(path, mapping)
-        ambiguities += [item._replace(message=f"{path}: {item.message}") for item in file_ambiguities]
+        file = read_user_ids(path, options)
         previous_count, file_name = len(sources), str(path)
-        for user_id, line_number in entries:
+        for user_id, line_number in file.entries:
             sources.setdefault(user_id, Source(file_name, line_number))
-        repeat_count = len(entries) - (len(sources) - previous_count)
-        lines = f"lines {entries[0].line_number} to {entries[-1].line_number}"
-        print(f"{path}: {len(entries):,} ids ({repeat_count:,} repeated) in {lines}; {description}", file=sys.stderr)
+        skipped_texts |= {text: Source(file_name, line_number) for text, line_number in file.skipped_texts.items()}
+        ambiguity = ambiguity or (file.ambiguity and f"{path}: {file.ambiguity}")
+        request_count += len(file.entries)
+        counts = f"{len(file.entries):,} ids ({len(file.entries) - len(sources) + previous_count:,} repeated)"
+        lines = f"lines {file.entries[0].line_number} to {file.entries[-1].line_number}"
+        print(f"{path}: {counts} in {lines}; {file.description}", file=sys.stderr)
     if not sources:
         raise InvalidInputError("no user ids: pass USER_ID, or --file with one id on each line")
+    if options.count not in (None, request_count):
+        raise InvalidInputError(
+            f"--count is {options.count:,}, but the list has {request_count:,} requests, of which"
+            f" {request_count - len(sources):,} repeat an id, so nothing was done."
+            f" {ambiguity + '. ' if ambiguity else ''}Delete the lines that are no requests, and separate joined ones"
+        )
     user_ids, source_list = list(sources), list(sources.values())
-    return [
+    chunks = [
         UserChunk(
             user_ids[start : start + MAX_ERASURE_IDS],
             source_list[start : start + MAX_ERASURE_IDS],
-            mapping.verbatim_ids,
-            () if start else ambiguities,
+            options.verbatim_ids,
         )
         for start in range(0, len(user_ids), MAX_ERASURE_IDS)
     ]
+    return UserList(chunks, ambiguity, {text: item for text, item in skipped_texts.items() if text not in sources})

@@ -2,14 +2,13 @@
 
 import csv
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Literal
 
 from msgspec import Struct, structs
 
 from expunge.api import ErasureInfo
-from expunge.cli.list_checks import find_repeated_spellings
 from expunge.cli.output import format_table
 from expunge.cli.user_lists import UserChunk
 from expunge.data.records.spreadsheet_cells import escape_cell
@@ -31,7 +30,6 @@ class UserResult(Struct, frozen=True):
 def list_results(chunk: UserChunk, matches: UserMatches, erasure: ErasureInfo | None) -> list[UserResult]:
     """`erasure` is None for a preview."""
     match_result: Literal["erased", "would_erase"] = "erased" if erasure else "would_erase"
-    repeated_ids = find_repeated_spellings(chunk.user_ids, matches)
     return [
         UserResult(
             user_id,
@@ -43,8 +41,15 @@ def list_results(chunk: UserChunk, matches: UserMatches, erasure: ErasureInfo | 
         for user_id, source, count, is_erased in zip(
             chunk.user_ids, chunk.sources, matches.matched_records, matches.is_already_erased, strict=True
         )
-        if user_id not in repeated_ids
     ]
+
+
+def remove_repeated_users(results: Iterable[UserResult], canonical_ids: Mapping[str, str]) -> list[UserResult]:
+    """Keep the first of the `results` that name one user, as `ann@x.com` and `Ann@X.com` do."""
+    first_results: dict[str, UserResult] = {}
+    for result in results:
+        first_results.setdefault(canonical_ids[result.user_id], result)
+    return list(first_results.values())
 
 
 def list_uncounted_results(chunk: UserChunk, erasure: ErasureInfo) -> list[UserResult]:

@@ -2,9 +2,8 @@
 
 import pytest
 
-from expunge.cli.user_lists import read_user_chunks
+from expunge.cli.user_lists import UserFileOptions, read_user_list
 from expunge.errors import InvalidInputError
-from expunge.files.lists.user_id_mapping import UserIdMapping
 
 TICKETS = "ticket;user id;date\n" + "".join(f"R{index};{810 + 7 * index};2024-03-0{index}\n" for index in range(1, 7))
 MESSAGES = "".join(f"{index % 9},message number {index},{index % 2}\n" for index in range(40))
@@ -14,7 +13,10 @@ MESSAGES = "".join(f"{index % 9},message number {index},{index % 2}\n" for index
 def read_ids(tmp_path):
     def read_ids(text, name="list.csv", **options):
         (tmp_path / name).write_text(text)
-        return read_user_chunks([], [tmp_path / name], UserIdMapping(**options))[0].user_ids
+        users = read_user_list([], [tmp_path / name], UserFileOptions(**options))
+        if users.ambiguity and "count" not in options:
+            raise InvalidInputError(users.ambiguity)
+        return users.chunks[0].user_ids
 
     return read_ids
 
@@ -24,7 +26,7 @@ def read_ids(tmp_path):
     "row", ["Total;6;", "合計;999;2024-03-09", "Samtals;6;", "Cyfanswm;500;", ";6;", "R7;5007;2024"]
 )
 def test_total_row_is_refused_in_any_language(read_ids, row, verbatim_ids):
-    with pytest.raises(InvalidInputError, match="line 8 looks like a total"):
+    with pytest.raises(InvalidInputError, match=r"line 8|labelled total"):
         read_ids(TICKETS + row, verbatim_ids=verbatim_ids)
 
 
@@ -39,21 +41,21 @@ def test_total_row_is_refused_in_any_language(read_ids, row, verbatim_ids):
     ],
 )
 def test_subtotal_leading_total_and_bare_count_are_refused(read_ids, text):
-    with pytest.raises(InvalidInputError, match="looks like a total"):
+    with pytest.raises(InvalidInputError, match=r"could|differs"):
         read_ids(text)
 
 
 @pytest.mark.parametrize("row", ["R7;999;", "phone;999;2024-03-07", "R7;42;2024-03-07", "R7;6;2024-03-07"])
 def test_unusual_last_request_is_accepted(read_ids, row):
-    assert len(read_ids(TICKETS + row)) == 7
+    assert len(read_ids(TICKETS + row, **{} if row.startswith("R7") else {"count": 7})) == 7
 
 
 @pytest.mark.parametrize(
     "numbers", [range(1, 4), range(11), range(1, 1001), range(1001), range(1000, -1, -1), (3, 10, 20, 30)]
 )
-def test_sorted_ids_hold_no_total(read_ids, numbers):
+def test_sorted_ids_need_only_their_count(read_ids, numbers):
     user_ids = list(map(str, numbers))
-    assert read_ids("\n".join(user_ids), "list.txt") == user_ids
+    assert read_ids("\n".join(user_ids), "list.txt", count=len(user_ids)) == user_ids
 
 
 @pytest.mark.parametrize(
@@ -72,7 +74,7 @@ def test_file_of_records_is_refused(read_ids, text, options):
 
 
 def test_requests_may_have_a_comment_and_a_category(read_ids):
-    assert read_ids("user_id,comment,category\n81,by phone,GDPR\n85,by mail,CCPA\n") == ["81", "85"]
+    assert read_ids("user_id,comment,category\n81,by phone,GDPR\n85,by mail,CCPA\n", count=2) == ["81", "85"]
 
 
 @pytest.mark.parametrize("name", ["list.jsonl", "list.txt"])
@@ -92,5 +94,5 @@ def test_argument_gets_the_checks_of_a_file(argument, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     (tmp_path / "requests").touch()
     with pytest.raises(InvalidInputError, match=r"user id 2\b.*--verbatim-ids"):
-        read_user_chunks(["7", argument], [], UserIdMapping())
-    assert read_user_chunks([argument], [], UserIdMapping(verbatim_ids=True))[0].user_ids == [argument]
+        read_user_list(["7", argument], [], UserFileOptions())
+    assert read_user_list([argument], [], UserFileOptions(verbatim_ids=True)).chunks[0].user_ids == [argument]

@@ -18,27 +18,38 @@ from expunge.cli.connection import (
     is_local_cluster_overridden,
     open_client,
 )
-from expunge.cli.extra_fields import check_no_extra_fields
-from expunge.cli.list_checks import check_ambiguities, check_id_types
+from expunge.cli.list_checks import (
+    COUNT_ADVICE,
+    find_joined_argument,
+    find_skipped_user,
+    has_known_user,
+    normalize_chunks,
+)
 from expunge.cli.output import create_progress, print_result
 from expunge.cli.private_file import create_private_file
 from expunge.cli.times import parse_time
-from expunge.cli.user_lists import DEFAULT_USER_FILE_OPTIONS, UserChunk, UserFileOptions, read_user_chunks
+from expunge.cli.user_lists import DEFAULT_USER_FILE_OPTIONS, UserChunk, UserFileOptions, read_user_list
 from expunge.cli.user_results import (
     MAX_LISTED_IDS,
     UserResult,
     format_preview,
     list_results,
     list_uncounted_results,
+    remove_repeated_users,
     summarize_preview,
     write_results,
 )
 from expunge.client.sync_client import Client, Erasure
-from expunge.errors import InvalidInputError, UnavailableError
+from expunge.errors import InvalidInputError
 from expunge.formats import ERASURE_STATES, ErasureState
 from expunge.privacy.bodies import DamagedId
 
 NO_MATCH_ADVICE = "An id without a match was erased before, has no records, or is spelled differently in the records."
+NO_MATCH_WARNING = (
+    "NO MATCH: no id matches a record or an earlier erasure. The erasure is recorded, and suppresses later records."
+    " Check the spelling of the ids, and the cluster."
+)
+NO_MATCH_EXIT_STATUS = 3
 
 
 def submit_erasures(
@@ -53,7 +64,7 @@ def submit_erasures(
     erasures: list[Erasure] = []
     for chunk in chunks:
         with chunk.locate_errors(f"{len(erasures)} earlier part(s) of the list are being erased" if erasures else ""):
-            # `read_user_chunks` has checked the spellings, and `run_erase` searches for stored ones without a timeout.
+            # `normalize_chunks` has checked the spellings, and `run_erase` searches for stored ones without a timeout.
             erasures.append(client.erase(chunk.user_ids, wait="queued", requested_at=requested_at, verbatim_ids=True))
     return erasures
 
@@ -69,18 +80,16 @@ def wait_for_erasures(erasures: Sequence[Erasure], final_state: ErasureState) ->
                 progress.advance(task_id)
 
 
-def preview_chunks(client: Client, chunks: Sequence[UserChunk]) -> tuple[list[UserResult], int]:
-    """Return the result of each id, and the number of records that they match."""
-    results, record_count = [], 0
+def preview_chunks(client: Client, chunks: Sequence[UserChunk]) -> list[UserResult]:
+    results = []
     with create_progress() as progress:
         task_id = progress.add_task("Counting records", total=None)
         for chunk in chunks:
             with chunk.locate_errors():
                 matches = client.preview_erasure(chunk.user_ids, verbatim_ids=chunk.verbatim_ids)
             results += list_results(chunk, matches, None)
-            record_count += matches.total_matched_records
         progress.update(task_id, total=1, completed=1)
-    return results, record_count
+    return results
 
 
 def merge_erasures(erasures: Sequence[ErasureInfo]) -> dict[str, object]:
@@ -124,6 +133,34 @@ def format_damaged_ids(damaged_ids: Sequence[DamagedId]) -> str:
     )
 
 
+def confirm_erasure(question: str, ambiguity: str | None, *, has_consumed_stdin: bool, is_forced: bool) -> None:
+    """Ask on a terminal, unless `is_forced`. A list with `ambiguity` is refused if nobody was asked."""
+    question = f"{ambiguity}. {question}" if ambiguity else question
+    is_confirmed = not is_forced and confirm_on_terminal(question, has_consumed_stdin=has_consumed_stdin)
+    if ambiguity and not is_confirmed:
+        raise InvalidInputError(f"{ambiguity}, so nothing was erased. {COUNT_ADVICE}")
+
+
+def list_user_results(client: Client, chunks: Sequence[UserChunk], infos: Sequence[ErasureInfo]) -> list[UserResult]:
+    results = []
+    for chunk, info in zip(chunks, infos, strict=True):
+        if info.matched_records is None:
+            results += list_uncounted_results(chunk, info)
+        else:
+            matches = client.get_erasure_results(info.id, chunk.user_ids, verbatim_ids=chunk.verbatim_ids)
+            results += list_results(chunk, matches, info)
+    return results
+
+
+def find_any_match(client: Client, chunks: Sequence[UserChunk], infos: Sequence[ErasureInfo]) -> bool | None:
+    """Return whether the retrained `infos` matched a record or an earlier erasure, or None if counts were lost."""
+    if any(info.matched_records for info in infos):
+        return True
+    if any(info.matched_records is None for info in infos):
+        return None
+    return any(item.result != "no_match" for item in list_user_results(client, chunks, infos))
+
+
 def run_erase(
     *user_ids: str,
     file: Annotated[Sequence[Path], Parameter(allow_leading_hyphen=True)] = (),
@@ -138,6 +175,8 @@ def run_erase(
     json: bool = False,
 ) -> int:
     """Erase users or records. An erasure is permanent, and interrupting this command does not cancel it.
+
+    Exit with 3 if no id matches a record or an earlier erasure. The erasure is recorded all the same.
 
     Parameters
     ----------
@@ -156,13 +195,13 @@ def run_erase(
     requested_at
         When the users asked, such as 2026-03-31T18:00+02:00, for `expunge report`. UTC unless it has an offset.
     yes
-        Do not ask before erasing several users or a file. Without a terminal, nothing is asked.
+        Do not ask before erasing several users or a file. It does not replace --count.
     json
         Print the result as JSON.
     """
     request_time = parse_time(requested_at, "--requested-at", is_end=False)
-    chunks = read_user_chunks(user_ids, file, file_options)
-    id_count = sum(len(chunk.user_ids) for chunk in chunks)
+    users = read_user_list(user_ids, file, file_options)
+    chunks, id_count = users.chunks, users.id_count
     if record_id and (id_count > 1 or dry_run or results):
         raise InvalidInputError("--record-id needs exactly one user id, and takes neither --dry-run nor --results")
     if results and wait == "acknowledged" and not dry_run:
@@ -173,45 +212,44 @@ def run_erase(
     results_context = create_private_file(results) if results else contextlib.nullcontext()
     with results_context as results_path, open_client(connection) as client:
         target = describe_target(connection)
-        check_error = None
-        for check_list in (check_id_types, check_ambiguities, check_no_extra_fields):
-            try:
-                check_list(client, chunks)
-            except UnavailableError as error:
-                if dry_run:
-                    raise
-                check_error = error  # An erasure needs no readable record, so the failure is reported after it.
-        user_results: list[UserResult] = []
+        canonical_ids = normalize_chunks(client, chunks)
+        ambiguity, has_match = None, None
+        if file_options.count is None:
+            ambiguity = find_skipped_user(client, users) or users.ambiguity or find_joined_argument(client, users)
         if dry_run:
-            user_results, record_count = preview_chunks(client, chunks)
-            summary = summarize_preview(user_results, record_count)
-            text = format_preview(user_results, record_count)
+            user_results = remove_repeated_users(preview_chunks(client, chunks), canonical_ids)
+            record_count = sum(item.matched_records or 0 for item in user_results)
+            summary = summarize_preview(user_results, record_count) | {"ambiguity": ambiguity}
+            text = format_preview(user_results, record_count) + (f"\n{ambiguity}. {COUNT_ADVICE}." if ambiguity else "")
         else:
             # The output names the cluster too, but only after a wait that may be interrupted.
             action = f"{len(set(record_id)):,} record(s)" if record_id else f"{id_count:,} user(s)"
-            if not yes and (file or id_count > 1 or is_local_cluster_overridden(connection)):
-                confirm_on_terminal(f"Permanently erase {action} from {target}?", has_consumed_stdin=Path("-") in file)
+            if ambiguity or file or id_count > 1 or is_local_cluster_overridden(connection):
+                question = f"Permanently erase {action} from {target}?"
+                confirm_erasure(question, ambiguity, has_consumed_stdin=Path("-") in file, is_forced=yes)
+            if wait == "acknowledged":  # Only the retrain counts the records.
+                has_match = has_known_user(client, chunks)
             print(f"Erasing {action} from {target}.", file=sys.stderr)
             erasures = submit_erasures(client, chunks, record_id, request_time)
             wait_for_erasures(erasures, wait)
             infos = [erasure.info for erasure in erasures]
-            summary, text = merge_erasures(infos), format_erasures(infos, len(set(record_id)) or id_count)
-            for chunk, info in zip(chunks, infos, strict=True) if results else ():
-                if info.matched_records is None:
-                    user_results += list_uncounted_results(chunk, info)
-                    continue
-                matches = client.get_erasure_results(info.id, chunk.user_ids, verbatim_ids=chunk.verbatim_ids)
-                user_results += list_results(chunk, matches, info)
+            if wait != "acknowledged" and record_id:
+                has_match = infos[0].matched_records != 0 or client.preview_erasure(
+                    chunks[0].user_ids, verbatim_ids=True
+                ).is_already_erased == [True]
+            elif wait != "acknowledged":
+                has_match = find_any_match(client, chunks, infos)
+            summary = merge_erasures(infos) | {"has_match": has_match}
+            text = format_erasures(infos, len(set(record_id)) or id_count)
+            text += f"\n{NO_MATCH_WARNING}" if has_match is False else ""
+            user_results = list_user_results(client, chunks, infos) if results else []
         if results_path:
-            write_results(results_path, user_results)
+            write_results(results_path, remove_repeated_users(user_results, canonical_ids))
             text += f"\nWrote the result of each id to {results}."
-        searched_chunks = () if record_id or file_options.verbatim_ids or check_error else chunks
+        searched_chunks = () if record_id or file_options.verbatim_ids else chunks
         damaged_ids = [item for chunk in searched_chunks for item in client.find_damaged_ids(chunk.user_ids)]
-    if check_error:  # An exception inside the block would discard the results file.
-        raise UnavailableError(
-            f"each line was erased as one id (erasure {', '.join(info.id for info in infos)}), but the records could"
-            f" not be read ({check_error}) to confirm that no second field or skipped line names a user. Check the list"
-        )
     lines = [text, f"Cluster: {target}", *([format_damaged_ids(damaged_ids)] if damaged_ids else [])]
     print_result(summary | {"cluster": target, "damaged_ids": damaged_ids}, "\n".join(lines), json)
-    return int(bool(damaged_ids) and not dry_run)
+    if damaged_ids and not dry_run:
+        return 1
+    return NO_MATCH_EXIT_STATUS if has_match is False else 0

@@ -8,11 +8,11 @@ from typing import Annotated, Literal
 from cyclopts import Parameter
 
 from expunge.cli.connection import DEFAULT_CONNECTION, ConnectionOptions, open_client
-from expunge.cli.list_checks import check_ambiguities
+from expunge.cli.list_checks import find_skipped_user
 from expunge.cli.output import print_result
 from expunge.cli.private_file import create_private_file
 from expunge.cli.receipt_files import INDEX_FILE_NAME, IndexRow, encode_receipt, write_receipts
-from expunge.cli.user_lists import DEFAULT_USER_FILE_OPTIONS, UserFileOptions, read_user_chunks
+from expunge.cli.user_lists import DEFAULT_USER_FILE_OPTIONS, UserFileOptions, read_user_list
 from expunge.errors import InvalidInputError, NotFoundError
 from expunge.privacy.receipt_page import render_text, verify_receipt
 from expunge.privacy.signing import InvalidReceiptError
@@ -84,10 +84,11 @@ def run_receipt(
     if file:
         if len(output) != 1 or erasure_id or user_id or check_version is not None:
             raise InvalidInputError("--file needs one --output DIRECTORY, and takes no id and no --check-version")
-        chunks = read_user_chunks((), file, file_options)
+        users = read_user_list((), file, file_options)
         with open_client(connection) as client:
-            check_ambiguities(client, chunks)
-            rows = write_receipts(client, chunks, output[0], output_format)
+            if file_options.count is None and (ambiguity := find_skipped_user(client, users)):
+                raise InvalidInputError(f"{ambiguity}. Check that line, and give --count with the number of requests")
+            rows = write_receipts(client, users.chunks, output[0], output_format)
         print_index_summary(rows, output[0] / INDEX_FILE_NAME, json)
         return 1 if any(row.result in ("not_erased", "records_only") for row in rows) else 0
     if (erasure_id is None) == (user_id is None) or (check_version is not None and user_id is None):

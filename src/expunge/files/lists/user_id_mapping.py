@@ -15,8 +15,6 @@ class UserIdMapping:
     """The encoding of the file, such as cp1252 or utf-16."""
     delimiter: str | None = None
     """The field separator, if it is not a comma, semicolon, tab or vertical bar."""
-    multiline_quotes: bool = False
-    """Accept a quoted field of several lines although one of them looks like another request."""
     trim_ids: bool = False
     """Remove spaces from both ends of each id."""
     verbatim_ids: bool = False

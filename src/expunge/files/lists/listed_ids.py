@@ -11,8 +11,7 @@ from expunge.data.records.ids import VERBATIM_ADVICE, find_id_error, normalize_i
 from expunge.data.records.rounded_ids import ROUNDED_COLUMN_REASON, is_rounded_column
 from expunge.errors import InvalidInputError
 
-SUBJECT_PATTERN = "user|account|author|customer|member|sender|subject|person|client"
-HEADING = re.compile(rf"\W*(?:(?:(?:{SUBJECT_PATTERN})[ _-]?)?ids?|(?:grand |sub)?total(?:[ :].*)?)\W*", re.IGNORECASE)
+_HEADING = re.compile(r"\W*(?:user[ _-]?)?ids?\W*", re.IGNORECASE)
 _SEVERAL_IDS = re.compile(r"[,;\t]|\A\d+(?:(?: +|\|)\d+)+\Z")
 
 
@@ -30,10 +29,9 @@ def check_listed_ids(
     With `starts_with_id`, the first entry is known not to be a heading.
     """
     for index, (user_id, position) in enumerate(entries):
-        if HEADING.fullmatch(user_id) and (index > 0 or not starts_with_id):
+        if _HEADING.fullmatch(user_id) and (index > 0 or not starts_with_id):
             raise InvalidInputError(
-                f"{position_unit} {position} looks like a heading or a total; delete it,"
-                " or give --verbatim-ids if it is an id"
+                f"{position_unit} {position} looks like a heading; delete it, or give --verbatim-ids if it is an id"
             )
         if reason := _find_refusal(user_id, is_table):
             raise InvalidInputError(f"{position_unit} {position}{reason}")
