@@ -18,7 +18,7 @@ rule that refused one refused the other.
 
 `files/lists/ambiguity.py` knows no word of any language. It needs one form for all ids, and then excludes headings (words), totals (numbers up
 to the line count, sums of adjacent runs by prefix sums, and short numbers beside other cells) and several fields. The list code went from 1,484
-lines to about 900, of which the CSV grammar and the command's own checks are most. `--multiline-quotes` is gone.
+lines to 775, of which the CSV grammar and the command's own checks are most. `--multiline-quotes` is gone.
 
 ## What the tests changed
 
