@@ -5,19 +5,15 @@ import contextlib
 from expunge.config import EnsembleConfig
 from expunge.errors import InvalidInputError
 from expunge.files.readers import RecordMapping, read_blocks
-from tests.cli import test_erasure_lists
 from tests.cli.test_erasure_lists import SEQUENTIAL_IDS
 
-client = test_erasure_lists.client
-erase_list = test_erasure_lists.erase_list
 
-
-def test_row_of_column_numbers_erases_no_user(client, erase_list):
+def test_row_of_column_numbers_erases_no_user(memory_client, erase_list):
     requests = ["Ann Lee,1511", "Bob Kim,2817", "Cem Oz,1423", "Dan Wu,2921", "Eva Li,1777"]
     rows = [f"{number},{request},2026-01-05\n" for number, request in enumerate(requests, start=1)]
     with contextlib.suppress(InvalidInputError):
         erase_list("No,Name,user_id,date\n1,2,3,4\n" + "".join(rows), SEQUENTIAL_IDS)
-    assert "3" not in client.erased_ids
+    assert "3" not in memory_client.erased_ids
 
 
 def test_rows_below_a_reordered_header_keep_their_user_id(tmp_path):
