@@ -576,5 +576,6 @@ iteration, individual erasure and ingest job.
 - [A node blames the secrets when its peers run another release](bugs/upgrade-mixed-releases-blame-secrets.md)
 - [The upgrade test depends on a remote read within 1 s](bugs/upgrade-test-depends-on-a-remote-read.md)
 - [A worker serves without TLS beyond loopback](bugs/workers-plaintext-beyond-loopback.md)
+- [Another socket takes a worker's port](bugs/workers-port-is-taken.md)
 - [A worker receives the admin token or a node's private key](bugs/workers-receive-secrets.md)
 - [A retired token keeps working on a worker](bugs/workers-retired-token-accepted.md)

@@ -1,6 +1,8 @@
 """Workers on a real cluster."""
 
+import asyncio
 import signal
+import socket
 import subprocess
 import sys
 from pathlib import Path
@@ -8,11 +10,14 @@ from pathlib import Path
 import msgspec
 import psutil
 import pytest
+from yarl import URL
 
 from expunge import protocol
 from expunge.client.description import read_description
 from expunge.cluster.credentials import read_secrets, replace_secrets
+from expunge.cluster.ports import is_listening
 from expunge.cluster.temporary import TemporaryCluster
+from expunge.config import NodeConfig
 from expunge.errors import ForbiddenError, InvalidInputError, UnauthorizedError
 from expunge.format_versions import PROTOCOL_VERSION
 from expunge.formats import ObjectReference
@@ -131,6 +136,30 @@ def test_frozen_worker_delays_no_purge_and_rejoins(client, records, variables, t
         assert get_settled_digests(client) == compute_expected_digests(records)
         worker.kill()
         wait_until(lambda: not client.get_status().workers)
+
+
+@pytest.mark.parametrize("predictor_count", [1, 2])
+def test_worker_keeps_its_port_while_no_predictor_listens(client, variables, tmp_path, predictor_count):
+    with run_worker(tmp_path, variables, f"--predictors={predictor_count}") as worker:
+        url = URL(worker.read_announcement()["predictor_url"])
+        supervisor = psutil.Process(worker.pid)
+        supervisor.suspend()
+        wait_until(lambda: supervisor.status() == psutil.STATUS_STOPPED)
+        predictors = supervisor.children()
+        for predictor in predictors:
+            predictor.kill()
+        wait_until(
+            lambda: all(item.status() == psutil.STATUS_ZOMBIE and item.num_threads() == 1 for item in predictors)
+        )
+        with pytest.raises(OSError, match="Address already in use"):
+            socket.create_server((url.host, url.port)).close()
+        with pytest.raises(ConnectionRefusedError):
+            socket.create_connection((url.host, url.port))
+        second_worker = run_expunge("worker", "--predictors=2", f"--port={url.port}", environment=variables)
+        assert second_worker.returncode == 1 and "cannot listen" in second_worker.stderr
+        supervisor.resume()
+        wait_until(lambda: asyncio.run(is_listening(NodeConfig("worker", url.host, url.port - 1), "predictor")))
+        assert worker.poll() is None
 
 
 def test_example_starts_workers_for_a_wave_and_stops_them(cluster, client, records, variables, tmp_path):

@@ -65,16 +65,19 @@ def run_worker(
     if not 0 <= port <= 65535:
         raise InvalidInputError(f"--port must be from 0 to 65535, not {port}")
     address = find_cluster(connection)
-    if predictors:
-        host = host or _find_local_address(address)
-        port = _select_port(host, port)
-    request = EnrollmentRequest(PROTOCOL_VERSION, has_trainers=slots > 0, predictor_host=host if predictors else None)
-    enrollment = asyncio.run(_fetch_enrollment(address, request, connection.timeout_seconds))
-    if request.predictor_host and not enrollment.predictor_certificate:
-        check_plaintext_hosts(enrollment.config.cluster, [request.predictor_host])
-    from expunge.cluster.worker_supervisor import WorkerSupervisor, create_worker_settings
+    with contextlib.ExitStack() as resources:
+        if predictors:
+            host = host or _find_local_address(address)
+            port = resources.enter_context(_reserve_port(host, port)).getsockname()[1]
+        request = EnrollmentRequest(
+            PROTOCOL_VERSION, has_trainers=slots > 0, predictor_host=host if predictors else None
+        )
+        enrollment = asyncio.run(_fetch_enrollment(address, request, connection.timeout_seconds))
+        if request.predictor_host and not enrollment.predictor_certificate:
+            check_plaintext_hosts(enrollment.config.cluster, [request.predictor_host])
+        from expunge.cluster.worker_supervisor import WorkerSupervisor, create_worker_settings
 
-    with tempfile.TemporaryDirectory(prefix="expunge-worker-") as directory:
+        directory = resources.enter_context(tempfile.TemporaryDirectory(prefix="expunge-worker-"))
         settings = create_worker_settings(enrollment, Path(directory), host or "", port)
         url = settings.config.cluster.get_url(settings.node, "predictor") if predictors else None
         result = {"name": settings.node.name, "slots": slots, "predictors": predictors, "predictor_url": url}
@@ -98,13 +101,22 @@ def _find_local_address(address: ClusterAddress) -> str:
     raise InvalidInputError("this machine has no route to any gateway")
 
 
-def _select_port(host: str, port: int) -> int:
+def _reserve_port(host: str, port: int) -> socket.socket:
+    """Return a socket that keeps the port while no predictor listens on it. Connections are then refused."""
     try:
         family, _, _, _, target = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0]
         if ipaddress.ip_address(target[0]).is_unspecified:
             raise InvalidInputError(f"--host {host} is listed to clients, so it must name this machine")
-        with socket.create_server(target, family=family) as listener:
-            return int(listener.getsockname()[1])
+        if port:
+            # Only `listen` detects the reservation of another worker, which `bind` can overlook.
+            socket.create_server(target, family=family).close()
+        reservation = socket.socket(family)
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        reservation.bind(target)
+        # From here on, only a socket of this user with SO_REUSEPORT can listen on the port.
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 0)
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1)
+        return reservation
     except (OSError, UnicodeError) as error:
         raise InvalidInputError(f"the predictors cannot listen on --host {host} and --port {port}: {error}") from error
 

@@ -15,6 +15,7 @@ from expunge.control.quorum.lease import Lease
 from expunge.errors import InvalidInputError
 from expunge.models.ensemble import create_fusion
 from expunge.models.registry import load_model
+from expunge.protocol import WORKER_NAME_PREFIX
 from expunge.services.authorization import Authorizer, DigestAuthorizer, TokenDigests
 from expunge.services.clock import follow_hardware_clock, read_clock, read_lease_clock
 from expunge.services.ensemble_models import select_preloaded_specification
@@ -125,7 +126,8 @@ class Predictor:
         """Serve until `stop` is set. Then fail readiness, drain the connections, and release the lease."""
         config, node = self._settings.config, self._settings.node
         tls_context = create_server_context(config.cluster.tls)
-        is_shared = config.serving.processes_per_node > 1
+        # A worker shares the port with its own reservation.
+        is_shared = config.serving.processes_per_node > 1 or node.name.startswith(WORKER_NAME_PREFIX)
         http, port = self._http, node.get_port("predictor")
         listener = Listener(http.create_connection, node.host, port, tls_context, is_shared, http.count_free_slots)
         try:
