@@ -21,8 +21,8 @@ class PlantedBug(NamedTuple):
     wrap_function: Callable[[Function], Function]
     # The name of the scenario that exposes the bug. Without one, the first ingest and erasure of every run do.
     scenario: str | None = None
-    # The tests leave it out, because its report takes RECOVERY_TIMEOUT_SECONDS or depends on the machine's load.
-    is_manual: bool = False
+    # The further flags of the run that exposes the bug.
+    flags: tuple[str, ...] = ()
 
 
 def _return_true(function: Function) -> Function:
@@ -113,23 +113,15 @@ PLANTED_BUGS = {
     "checkpoint_by_position": PlantedBug("P7", "training.checkpoints:CheckpointChain.append_key", _ignore_slice_digest),
     "lost_record": PlantedBug("P7", "services.gateway.ingest:Ingestor._write_batch", _drop_last_row),
     "leader_never_resigns": PlantedBug(
-        "P7",
-        "control.quorum.reachability:Reachability.check_majority",
-        _return_true,
-        "unreachable_leader",
-        is_manual=True,
+        "P7", "control.quorum.reachability:Reachability.check_majority", _return_true, "unreachable_leader"
     ),
     "read_under_shared_lock": PlantedBug(
-        "P7",
-        "training.shard_records:ShardReader._find_obsolete_positions",
-        _hold_shared_lock,
-        "corrected_wave",
-        is_manual=True,
+        "P7", "training.shard_records:ShardReader._find_obsolete_positions", _hold_shared_lock, "corrected_wave"
     ),
     "unswept_checkpoints": PlantedBug("P8", "services.store.directory:ObjectDirectory.delete", _keep_checkpoints),
-    # It needs --shipped-defaults: within the write delay, the old objects occupy the blocks that a retrain would reuse.
+    # Within the default write delay, the old objects occupy the blocks that a retrain would otherwise reuse.
     "uncleared_buffers": PlantedBug(
-        "P8", "services.store.buffer_pool:Buffer.clear", _do_nothing, "archived_erasure", is_manual=True
+        "P8", "services.store.buffer_pool:Buffer.clear", _do_nothing, "archived_erasure", ("--shipped-defaults",)
     ),
     "unswept_buffers": PlantedBug("P8", "services.store.directory:ObjectDirectory._release_buffers", _skip_write),
 }

@@ -53,8 +53,8 @@ def test_scenario_without_a_bug_keeps_every_promise(name: str, tmp_path: Path) -
     assert result.returncode == 0, result.stdout
 
 
-@pytest.mark.parametrize("name", [name for name, bug in PLANTED_BUGS.items() if not bug.is_manual])
+@pytest.mark.parametrize("name", PLANTED_BUGS)
 def test_planted_bug_breaks_its_promise(name: str, tmp_path: Path) -> None:
     bug = PLANTED_BUGS[name]
-    result = run_scenario(bug.scenario, tmp_path, "--planted-bug", name)
+    result = run_scenario(bug.scenario, tmp_path, "--planted-bug", name, *bug.flags)
     assert result.returncode == 1 and f"BROKEN {bug.promise}:" in result.stdout, result.stdout
