@@ -4,13 +4,14 @@ import asyncio
 import dataclasses
 import socket
 from contextlib import ExitStack
+from typing import get_args
 
 import pytest
 
 from expunge.cluster import supervisor
 from expunge.cluster.deployment import resolve_local_deployment
 from expunge.cluster.ports import is_listening, reserve_ports
-from expunge.config import NodeConfig
+from expunge.config import NodeConfig, Service
 from expunge.errors import ExpungeError
 
 
@@ -24,6 +25,14 @@ async def test_cancellation_is_not_lost_at_any_step_of_a_refused_connection():
             is_requested = task.cancel()
             await asyncio.wait([task])
             assert task.cancelled() == is_requested, f"{step_count=}"
+
+
+def test_reservations_of_many_clusters_share_no_port():
+    """Parallel tests need more nodes than the port range has blocks."""
+    with ExitStack() as reservations:
+        base_ports = [reserve_ports(1, reservations) for _ in range(200)]
+    ports = [NodeConfig("node", base_port=port).get_port(name) for port in base_ports for name in get_args(Service)]
+    assert len(set(ports)) == len(ports)
 
 
 async def test_listener_of_another_program_does_not_count_as_started(tmp_path, monkeypatch):

@@ -25,6 +25,8 @@ _ROLE_SERVICES: dict[ProcessRole, tuple[Service, ...]] = {
 # Above the ports that browsers block, and below the ephemeral ports, which any outgoing connection may take. Those
 # start at 32,768 on Linux by default, but at 16,384 on some machines.
 _PORT_RANGE = (6_700, 16_350)
+# A node uses only the first ports of its block, so the nodes of several clusters share one, at these offsets.
+_BLOCK_OFFSETS = (0, 12, 24, 36)
 
 
 def list_services(settings: ProcessSettings) -> tuple[Service, ...]:
@@ -70,16 +72,18 @@ def has_listening_socket(pid: int, port: int) -> bool:
 def reserve_ports(node_count: int, reservations: ExitStack) -> int:
     """Return the base port of `node_count` free nodes. No other caller gets them until `reservations` closes.
 
-    The reservation is a socket on the last port of each node's block, which no service uses.
+    The reservation is a socket on one of the last ports of each node's block, which no service uses.
     """
+    generator = random.SystemRandom()
     for _ in range(1000):
-        base_port = random.SystemRandom().randrange(
-            _PORT_RANGE[0], _PORT_RANGE[1] - node_count * PORTS_PER_NODE, PORTS_PER_NODE
-        )
+        block_port = generator.randrange(_PORT_RANGE[0], _PORT_RANGE[1] - node_count * PORTS_PER_NODE, PORTS_PER_NODE)
+        offset_index = generator.randrange(len(_BLOCK_OFFSETS))
+        base_port = block_port + _BLOCK_OFFSETS[offset_index]
         nodes = [NodeConfig("node", base_port=base_port + index * PORTS_PER_NODE) for index in range(node_count)]
         with ExitStack() as sockets, suppress(OSError):
-            for node in nodes:
-                sockets.enter_context(socket.socket()).bind((node.host, node.base_port + PORTS_PER_NODE - 1))
+            for index, node in enumerate(nodes):
+                reserved_port = block_port + (index + 1) * PORTS_PER_NODE - 1 - offset_index
+                sockets.enter_context(socket.socket()).bind((node.host, reserved_port))
             if not any(find_bind_error(node, service) for node in nodes for service in get_args(Service)):
                 reservations.push(sockets.pop_all())
                 return base_port
