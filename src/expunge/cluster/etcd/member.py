@@ -56,7 +56,8 @@ _REFUSAL_PATTERN = re.compile(
 
 
 class ManagedEtcd(SupervisedProcess):
-    stop_timeout_seconds = 2.0
+    # etcd waits up to 6 s for a peer to take over, 8 s for its clients' requests, and 1 s for those of its peers.
+    stop_timeout_seconds = 16.0
 
     def __init__(
         self,
