@@ -10,6 +10,7 @@ import sqlite3
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
+import msgspec
 import psutil
 import pytest
 
@@ -26,7 +27,7 @@ from tests.support.restores import (
     run_restore,
     write_cluster_config,
 )
-from tests.support.system import create_config, get_shard_index, remove_users
+from tests.support.system import create_config, get_shard_index, remove_users, send_request
 from tests.support.waiting import WAIT_SECONDS, wait_until
 from tests.system.test_ledger_archive_recovery import RECORDS, create_archive_config, ingest_records, list_problem_codes
 
@@ -143,8 +144,13 @@ def test_recovery_commits_the_batch_of_an_ingest_that_was_open_at_the_snapshot(s
     # No job leaves a later object on node-1, and the ingest stays open until that node has the second copy.
     stop_processes(cluster, role="trainer")
     stop_processes(cluster, "node-1", "store")
-    with cluster.create_client() as client, ThreadPoolExecutor() as executor:
-        ingest = executor.submit(client.ingest, [LATE_RECORD])
+    description = cluster.read_description()
+    # The SDK would send a second copy of the slow request, which could open after the snapshot.
+    body = msgspec.json.encode({"records": [LATE_RECORD]})
+    with ThreadPoolExecutor() as executor:
+        ingest = executor.submit(
+            send_request, description.gateway_urls[0], "POST", "/v1/records", description.token, body
+        )
         wait_until(lambda: find_canary(cluster.data_directory / "node-0", "late"))
         copy_metadata(cluster, tmp_path)
         stop_processes(cluster, "node-0")
@@ -152,7 +158,7 @@ def test_recovery_commits_the_batch_of_an_ingest_that_was_open_at_the_snapshot(s
             shutil.copytree(cluster.data_directory / name, tmp_path / name, ignore=list_temporary_names)
         for role in ("store", "controller", "gateway"):
             cluster.signal_processes(signal.SIGCONT, role=role)
-        ingest.result()
+        assert ingest.result().status == 200
     wait_until(lambda: not change_path.exists())
     kill_cluster(cluster)
     for path in find_canary(tmp_path / "node-0", "late"):

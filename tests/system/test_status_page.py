@@ -116,6 +116,9 @@ def test_grid_fits_the_window_and_keeps_a_shard_selected(start_cluster, page, sh
     sign_in(page, description.monitor_token)
     cells = page.locator("#shards div")
     expect(cells).to_have_count(shard_count)
+    # The notice of a new leader would move the grid down.
+    expect(page.locator("#state")).to_have_text("Empty")
+    expect(page.locator("#warnings")).not_to_contain_text("has just become the leader")
     box = cells.last.bounding_box()
     assert min(box["width"], box["height"]) >= 4
     assert box["x"] + box["width"] <= 1280
