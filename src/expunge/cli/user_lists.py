@@ -1,6 +1,7 @@
 """The users that `expunge erase` names, each with the file and line that it came from."""
 
 import contextlib
+import gc
 import os
 import re
 import sys
@@ -106,7 +107,11 @@ def read_user_list(arguments: Sequence[str], paths: Sequence[Path], options: Use
         # The readers load Arrow, which an erasure of arguments does not need.
         from expunge.files.lists.user_ids import read_user_ids
 
-        file = read_user_ids(path, options)
+        gc.disable()  # The rows form no cycle, and collections would take a third of the time.
+        try:
+            file = read_user_ids(path, options)
+        finally:
+            gc.enable()
         previous_count, file_name = len(sources), str(path)
         for user_id, line_number in file.entries:
             sources.setdefault(user_id, Source(file_name, line_number))

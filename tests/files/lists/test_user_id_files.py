@@ -36,6 +36,7 @@ def read_ids(tmp_path):
         ("a.csv", ",0\n0,007\n1,1e3\n", {"user_id_column": "2"}, (2, 3)),
         ("a.txt", "user_id\tname\n007\tZoë\n1e3\t\n", {"encoding": "utf-16"}, (2, 3)),
         ("a.csv", "name, user_id\na, 007\nb, 1e3\xa0\n", {"trim_ids": True}, (2, 3)),
+        ("a.csv", 'name, user_id\n"a, b", 007\nb, "1e3"\n', {}, (2, 3)),
         ("a.tsv.gz", "name\tuser_id\na\t007\nb\t1e3\n", {}, (2, 3)),
     ],
 )

@@ -108,9 +108,11 @@ def _parse_lines(text: str) -> Table:
     return Table([], [], rows, 0, None, "one on each line, no header")
 
 
-def _iterate_rows(text: str, delimiter: str, is_strict: bool) -> Iterator[Row]:
+def _iterate_rows(text: str, delimiter: str, is_strict: bool, skips_spaces: bool = False) -> Iterator[Row]:
     """Yield the rows that have content."""
-    reader = csv.reader(io.StringIO(text, newline=""), delimiter=delimiter, strict=is_strict)
+    reader = csv.reader(
+        io.StringIO(text, newline=""), delimiter=delimiter, strict=is_strict, skipinitialspace=skips_spaces
+    )
     line_number = 1
     try:
         for cells in reader:
@@ -154,7 +156,10 @@ def _parse_table(text: str, mapping: UserIdMapping, is_required: bool) -> Table 
             " position from 1). If the first line is already an id, add --no-header"
         )
     delimiter, header_index, (id_index, *other_indexes) = header
-    rows = list(_iterate_rows(text, delimiter, is_strict=True))
+    # In `name, user_id`, the header shows that a space belongs to the separator.
+    other_cells = next(islice(_iterate_rows(text, delimiter, is_strict=False), header_index, None)).cells[1:]
+    skips_spaces = id_index > 0 and not mapping.no_header and all(cell.startswith(" ") for cell in other_cells)
+    rows = list(_iterate_rows(text, delimiter, is_strict=True, skips_spaces=skips_spaces))
     first_row, selector = rows[header_index], mapping.user_id_column or ""
     column_count = len(first_row.cells)
     if other_indexes or (mapping.no_header and column_count > 1 and not selector):
@@ -267,7 +272,8 @@ def _check_headings(table: Table) -> None:
         raise InvalidInputError(f"line {joined_rows[0].line_number} ends with the heading user_id; remove it there")
     sorted_names = sorted(names)
     for cells, line_number in table.rows if names else ():
-        user_id = normalize_name(cells[table.id_index])
+        user_id = cells[table.id_index]
+        user_id = user_id if user_id.isdecimal() else normalize_name(user_id)
         if user_id in names and (not user_id.isdecimal() or sorted(map(normalize_name, cells)) == sorted_names):
             raise InvalidInputError(f"line {line_number} looks like a heading; give each table as a --file of its own")
 
@@ -276,7 +282,7 @@ def _find_joined_lines(table: Table, requests: Sequence[Request], has_id_form: I
     """Describe the lines that `cat` may have joined to a header, and the rows that stray quotes may have joined."""
     heading = normalize_name(table.headings[table.id_index]) if table.headings else ""
     for user_id, _, line_number in requests if heading[:1].isalpha() else ():
-        if normalize_name(user_id).endswith(heading):
+        if not user_id.isdecimal() and normalize_name(user_id).endswith(heading):
             yield f"line {line_number} could end with the heading of a second file"
     user_ids = {request.user_id for request in requests}
     separators = re.compile(f"[\r\n{re.escape(table.delimiter or '')}]")
