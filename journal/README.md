@@ -13,6 +13,7 @@ iteration, individual erasure and ingest job.
 - [Totals and files of records in erasure lists](decisions/erasure-list-checks.md)
 - [One grammar for erasure lists, and a count for the rest](decisions/list-grammar.md)
 - [Reading users' files](decisions/file-import.md)
+- [The schema is declared](decisions/declared-schema.md)
 - [Exports that import as what they were](decisions/export-round-trip.md)
 - [Deleted rows and missing ids in a source](decisions/deleted-rows.md)
 - [Hashes of users and records](decisions/record-hashes.md)
@@ -170,8 +171,6 @@ iteration, individual erasure and ingest job.
 - [After a loss of checkpoints, a backup can identify a purged user](bugs/backup-lost-checkpoints-identify-purged-user.md)
 - [The search for damaged spellings of an erased id is partial](bugs/ids-damaged-spelling-search-is-partial.md)
 - [A data file that was copied out of a Delta table imports with its deleted rows](bugs/import-copied-delta-file.md)
-- [An invalid record can be taken for a second header](bugs/import-invalid-row-is-a-header.md)
-- [A quoted CSV file of one user is read as an export of 0.2.0](bugs/import-quoted-file-is-an-old-export.md)
 - [A single rounded id string in a request is accepted](bugs/ingest-accepts-few-rounded-ids.md)
 - [An unpromoted plug-in that hangs with the GIL keeps a promoted shard out of the vote](bugs/jobs-gil-blocks-ending-job.md)
 - [An unpromoted plug-in that hangs in its constructor delays the promoted retrains](bugs/jobs-hung-constructor.md)
@@ -296,10 +295,13 @@ iteration, individual erasure and ingest job.
 - [UUID bytes in the order of .NET were stored as another id](bugs/ids-dotnet-uuid-bytes-are-misread.md)
 - [An erasure over HTTP did not report records under a damaged spelling of its id](bugs/ids-http-erasure-misses-damaged-spelling.md)
 - [A byte order mark in a cell merges several users' rows](bugs/import-byte-order-mark-merges-rows.md)
+- [An exact long JSON number is refused if its file has no other](bugs/import-exact-long-id-is-refused.md)
 - [`import` took the files of single users for exports](bugs/import-files-of-one-user-skip-id-checks.md)
 - [`import job/*` loads the output of an unfinished job](bugs/import-glob-of-unfinished-job.md)
 - [`import job/*` read a directory that `import job` skips](bugs/import-glob-reads-marker-directory.md)
+- [`import` stores the deleted rows of a history table](bugs/import-history-table-stores-deleted-rows.md)
 - [`import` ignores a partition above a plain subdirectory](bugs/import-ignores-partition-above-subdirectory.md)
+- [An invalid record can be taken for a second header](bugs/import-invalid-row-is-a-header.md)
 - [A row of a JSON file that repeats `user_id` is stored under its last value](bugs/import-json-repeats-user-id.md)
 - [`import --keep-undated` ignores an original in another file](bugs/import-keep-undated-ignores-originals.md)
 - [The memory of `import` grew with the number of files that have Unix times](bugs/import-memory-grows-with-unix-time-files.md)
@@ -307,7 +309,9 @@ iteration, individual erasure and ingest job.
 - [`import` stored the user `None` if its rows were in a file of their own](bugs/import-null-word-in-a-file-of-its-own.md)
 - [`import` refused the export of a user whose id is `undefined`](bugs/import-null-word-user.md)
 - [The import of one user's file fails after it was stored, and is logged as an access request](bugs/import-of-one-user-exports.md)
+- [A quoted CSV file of one user is read as an export of 0.2.0](bugs/import-quoted-file-is-an-old-export.md)
 - [`import DIRECTORY` loads `_trash/`, and stops at `_manifest.json`](bugs/import-reads-underscore-directories.md)
+- [A second header is missed if it reads as a record or has other headings](bugs/import-record-hides-second-header.md)
 - [`import` refuses the export of records that ingest accepted](bugs/import-refuses-exports.md)
 - [A repeated column name in a Parquet file ends in a traceback](bugs/import-repeated-parquet-column.md)
 - [Under retention, an import that passed its validation stops partway](bugs/import-retention-refuses-after-validation.md)
@@ -318,7 +322,9 @@ iteration, individual erasure and ingest job.
 - [A text export with an undated correction needs `--keep-undated`](bugs/import-some-exports-need-a-flag.md)
 - [`import` misread ten-digit dates in a large sorted file](bugs/import-sorted-compact-dates.md)
 - [A compact date of ten digits is read as a Unix time](bugs/import-ten-digit-date-is-misread.md)
+- [The texts of a PostgreSQL or MySQL text dump are stored with their escapes](bugs/import-text-dump-keeps-escapes.md)
 - [`import` refused standard UUID bytes because of one block](bugs/import-uuid-block-is-refused.md)
+- [`import` takes a moderator's verdict for a deleted row](bugs/import-verdict-is-a-deleted-row.md)
 - [`import --wait` failed with `ingest_token` after it had stored the records](bugs/import-wait-fails-with-ingest-token.md)
 - [Arrow ingest drops later streams and unknown columns](bugs/ingest-arrow-drops-streams-and-columns.md)
 - [A binary UUID is stored as text, so its erasure removes nothing](bugs/ingest-binary-uuid-stored-as-text.md)

@@ -3,7 +3,7 @@
 A CSV row with an invalid label and two values that equal headings, such as `user` and `text`, stops the import even with `--rejects-file` (RE15).
 Correct that row, or rename one of the columns.
 
-Status: open.
+Status: fixed. The last section has the outcome; the others describe the earlier releases.
 
 ## Found by
 
@@ -29,3 +29,7 @@ None.
 ## Tests
 
 - `tests/data/test_joined_files.py`
+
+## Outcome
+
+Values in ignored columns no longer count, and a row that is evidently a record, or is the last, is only an invalid row. A row of nothing but words between valid rows cannot be told from a header, and `--single-table` declares it a record. [The decision](../decisions/declared-schema.md#a-second-header) has the argument.

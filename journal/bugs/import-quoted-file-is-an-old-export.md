@@ -3,7 +3,7 @@
 If a CSV file has one user, a byte order mark, quoted headings and the columns of an export, `import` removes the apostrophe from a text such
 as `'@bob' spams`. Add the column `cell_escape` with the value `none`.
 
-Status: open.
+Status: fixed. The last section has the outcome; the others describe the earlier releases.
 
 ## Found by
 
@@ -28,3 +28,7 @@ None.
 ## Tests
 
 - `tests/data/test_undetectable_inputs.py::test_quoted_file_of_one_user_keeps_its_apostrophe`
+
+## Outcome
+
+No apostrophe is removed without a declaration. Such a file is refused until `--escapes apostrophe` or `--escapes none` says what it is, so exports of 0.2.0 still import, with [that flag](../decisions/declared-schema.md#escapes). See `tests/files/readers/test_export_round_trip.py`.

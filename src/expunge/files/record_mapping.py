@@ -4,6 +4,7 @@ from dataclasses import dataclass
 from typing import Literal
 
 FileFormat = Literal["parquet", "csv", "tsv", "jsonl"]
+Escapes = Literal["none", "dump", "apostrophe"]
 DateOrder = Literal["day-first", "month-first"]
 
 
@@ -47,6 +48,12 @@ class RecordMapping:
     """A quoted text in a TSV file may span lines that each look like a row."""
     backslash_escapes: bool = False
     """A backslash escapes a quote inside a quoted field, as Spark writes CSV."""
+    escapes: Escapes | None = None
+    """The escapes in the cells: the backslashes of a PostgreSQL or MySQL text dump, or the apostrophes of an export."""
+    single_table: bool = False
+    """The CSV or TSV file has no second header, so a row with an unknown label is an invalid record."""
+    ignore_columns: str | None = None
+    """The columns that mark no deleted rows despite their names, such as a moderator's verdict, separated by commas."""
     keep_deleted_rows: bool = False
     """Read the rows that a column such as Op or deleted_at marks as deleted, as records."""
     verbatim_ids: bool = False

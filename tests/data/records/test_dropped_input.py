@@ -33,7 +33,7 @@ def test_partition_applies_to_the_subdirectories_of_an_imported_directory(tmp_pa
     assert str(record["created_at"]) == "2024-02-01 00:00:00+00:00"
     assert "revision" not in record
     write_part(root / "is_deleted=true" / "HIVE_UNION_SUBDIR_1")
-    with pytest.raises(InvalidInputError, match="marks a deleted row"):
+    with pytest.raises(InvalidInputError, match="may mark a deleted row"):
         read_table(root)
 
 

@@ -50,6 +50,9 @@ def count_records(path, **options):
         ("status", ["active", None, "deleted"]),
         ("__deleted", ["false", "false", "true"]),
         ("_fivetran_deleted", [False, None, True]),
+        ("_fivetran_active", [True, None, False]),
+        ("IS_CURRENT", ["Y", "Y", "N"]),
+        ("dbt_valid_to", [None, "9999-12-31", "2025-01-01"]),
         ("IsDeleted", [0, 0, 1]),
         ("Deleted", [0, 0, -1]),
         ("removed_at", [None, None, "2025-01-01"]),
@@ -62,17 +65,27 @@ def count_records(path, **options):
 )
 def test_file_with_a_deleted_row_is_refused(tmp_path, suffix, name, values):
     path = write_file(tmp_path / f"log{suffix}", **{name: values})
-    with pytest.raises(InvalidInputError, match=rf"{4 if suffix == '.csv' else 3}: column .* marks a deleted row"):
+    with pytest.raises(InvalidInputError, match=rf"{4 if suffix == '.csv' else 3}: column .* may mark a deleted row"):
         count_records(path)
     assert count_records(path, keep_deleted_rows=True) == 3
     assert count_records(write_file(path, ("u1", "u2"), **{name: values[:2]})) == 2
 
 
+@pytest.mark.parametrize(("name", "values"), [("Mod Status", [None, "active", "removed"]), ("removed", [0, 0, 1])])
+def test_verdict_of_a_moderator_is_declared_without_disabling_the_other_markers(tmp_path, name, values):
+    path = write_file(tmp_path / "records.csv", label=[0, 0, 1], **{name: values})
+    with pytest.raises(InvalidInputError, match=f"moderator's verdict, give --ignore-columns '?{name}"):
+        count_records(path)
+    assert count_records(path, ignore_columns=name) == 3
+    with pytest.raises(InvalidInputError, match="line 2: column is_deleted may mark"):
+        count_records(write_file(path, is_deleted=[1, 0, 0], **{name: values}), ignore_columns=name)
+
+
 def test_deleted_row_is_found_without_a_header_and_in_a_partition(tmp_path):
     (tmp_path / "log.csv").write_text("I,u1,hi,0\nD,u1,,\n")
-    with pytest.raises(InvalidInputError, match=r"line 2: column .* marks a deleted row"):
+    with pytest.raises(InvalidInputError, match=r"line 2: column .* may mark a deleted row"):
         count_records(tmp_path / "log.csv", no_header=True, user_id_column="2", text_column="3", label_column="4")
-    with pytest.raises(InvalidInputError, match="column op marks a deleted row"):
+    with pytest.raises(InvalidInputError, match="column op may mark a deleted row"):
         count_records(write_file(tmp_path / "op=D" / "part-0.parquet"))
 
 
@@ -104,13 +117,13 @@ def test_column_with_another_meaning_is_ignored(tmp_path, suffix, name, values):
     "flags", [pa.array([0, 0, 1], pa.decimal128(38, 10)), pa.array([b"\0", b"\0", b"\1"])], ids=["NUMBER", "BIT"]
 )
 def test_flag_may_have_a_type_of_oracle_or_mysql(tmp_path, flags):
-    with pytest.raises(InvalidInputError, match="row 3: column is_deleted marks a deleted row"):
+    with pytest.raises(InvalidInputError, match="row 3: column is_deleted may mark a deleted row"):
         count_records(write_file(tmp_path / "records.parquet", is_deleted=flags))
 
 
 def test_deletion_date_may_be_a_struct(tmp_path):
     dates = [None, {"Time": "0001-01-01", "Valid": False}, {"Time": "2025-01-01", "Valid": True}]
-    with pytest.raises(InvalidInputError, match="row 3: column deleted_at marks a deleted row"):
+    with pytest.raises(InvalidInputError, match="row 3: column deleted_at may mark a deleted row"):
         count_records(write_file(tmp_path / "records.parquet", deleted_at=dates))
 
 

@@ -120,13 +120,28 @@ def test_respelled_escape_column_still_applies(tmp_path, name, value):
 
 @pytest.mark.parametrize("has_revisions", [False, True])
 @pytest.mark.parametrize("user_id", USER_IDS)
-def test_csv_of_the_previous_release_imports_unless_another_program_saved_it(tmp_path, user_id, has_revisions):
+def test_csv_of_an_export_without_its_escape_column_needs_a_flag(tmp_path, user_id, has_revisions):
     table, path = create_user_records(user_id), tmp_path / "user.csv"
     write_released_export(add_revision_column(table) if has_revisions else table, path)
-    assert read_file(path) == table.to_pylist()
-    save_again(path)
-    with pytest.raises(InvalidInputError, match="add a column cell_escape"):
+    for _ in range(2):
+        with pytest.raises(InvalidInputError, match="give --escapes apostrophe"):
+            read_file(path)
+        assert read_file(path, escapes="apostrophe") == table.to_pylist()
+        save_again(path)
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        '\ufeff"user_id","record_id","text","label","created_at"\n"ann","m1","\'@bob\' spams","1","2026-01-01"\n',
+        "user_id,record_id,text,label,created_at\nu1,m1,'@bob' spams,0,\nu1,m2,@bo hi,0,\n",
+    ],
+)
+def test_file_of_one_user_keeps_its_apostrophe_with_the_flag(tmp_path, content):
+    (path := tmp_path / "records.csv").write_text(content)
+    with pytest.raises(InvalidInputError, match=r"line 2, field text: .* --escapes none"):
         read_file(path)
+    assert read_file(path, escapes="none")[0]["text"] == "'@bob' spams"
 
 
 @pytest.mark.parametrize(
@@ -134,7 +149,6 @@ def test_csv_of_the_previous_release_imports_unless_another_program_saved_it(tmp
     [
         "user_id,text,label\nu1,'=1,0\n",
         "user_id,record_id,text,label,created_at\nu1,m1,'=1,0,\nu2,m1,hi,0,\n",
-        "user_id,record_id,text,label,created_at\nu1,m1,'=1,0,\nu1,m2,@bo hi,0,\n",
         "user_id,record_id,text,label,created_at,cell_escape\nu1,m1,'=1,0,,none\n",
         '\ufeff"user_id","record_id","text","label","created_at"\r\n"u1","","\'=1","0",""\r\n"u2","","@bo","0",""\r\n',
     ],

@@ -30,11 +30,3 @@ def test_request_with_one_rounded_id_string_is_refused(tmp_path):
     records = [RECORD | {"user_id": "1234567890123450000"}]
     with contextlib.suppress(InvalidInputError):
         assert len(decode_records("json", records, tmp_path)) == 0
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/import-quoted-file-is-an-old-export.md")
-def test_quoted_file_of_one_user_keeps_its_apostrophe(tmp_path):
-    lines = ['"user_id","record_id","text","label","created_at"', """"ann","m1","'@bob' spams","1","2026-01-01"\n"""]
-    (path := tmp_path / "records.csv").write_text("\n".join(lines), encoding="utf-8-sig")
-    with contextlib.suppress(InvalidInputError):
-        assert next(iter(read_records(path, EnsembleConfig())))["text"].to_pylist() == ["'@bob' spams"]

@@ -45,7 +45,10 @@ class ParsedBlock:
     rounded_rows: dict[str, list[int] | None] = field(default_factory=dict)
     # Of a delimited file: see `escapes.py`.
     has_export_columns: bool = False
-    has_export_dialect: bool = False
+    # The first row that may be a header: see `second_headers.py`.
+    header_position: int | None = None
+    # The last row that has enough fields for a record of any table.
+    last_position: int = 0
 
 
 # A file is split sequentially into these, and threads run them.
@@ -61,6 +64,9 @@ class RecordBlock(NamedTuple):
     position_unit: str
     # The file's columns that hold no record field.
     ignored_columns: Sequence[str] = ()
+    # See `ParsedBlock`.
+    header_position: int | None = None
+    last_position: int = 0
 
     def describe_rejection(self, row: RejectedRow) -> str:
         location = f"row {row.position}" if self.position_unit == "row" else f"row at line {row.position}"

@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Collection, Sequence
+from functools import cache
 
 from expunge.config import EnsembleConfig
 from expunge.data.records.schema import get_input_field
@@ -91,7 +92,8 @@ class ColumnFinder:
         if get_marker_key(name) == ESCAPE_MARKER:
             return True
         is_pandas_index = not (name or self._mapping.no_header)
-        return not (self._mapping.keep_deleted_rows or is_pandas_index) and may_mark_deletions(name)
+        is_ignored = any(_match_name([name], item) for item in (self._mapping.ignore_columns or "").split(",") if item)
+        return not (self._mapping.keep_deleted_rows or is_pandas_index or is_ignored) and may_mark_deletions(name)
 
     def find_missing_fields(self, names: Sequence[str]) -> list[str]:
         """Return the fields that are required or named by a flag, and that `names` lack."""
@@ -129,9 +131,15 @@ def list_ignored_columns(names: Sequence[str], columns: dict[str, list[int]]) ->
 
 def count_known_names(names: Sequence[str]) -> int:
     """Return how many of `names` are usual column names. A row without any may be data."""
-    known_names = {normalize_name(name) for field, similar in SIMILAR_NAMES.items() for name in (field, *similar)}
-    # "spam" and "y" are label values too.
-    return len((known_names - {"spam", "toxic", "y"}).intersection(map(normalize_name, names)))
+    return len(list_known_names().intersection(map(normalize_name, names)))
+
+
+@cache
+def list_known_names() -> frozenset[str]:
+    """Return the usual column names, normalized."""
+    names = frozenset(normalize_name(name) for field, similar in SIMILAR_NAMES.items() for name in (field, *similar))
+    # These are label values too.
+    return names - {"spam", "toxic", "y"}
 
 
 def normalize_name(name: str) -> str:

@@ -1,4 +1,4 @@
-"""Recognizes a column that marks deleted rows: the operation of a change log, or the flag or date of a soft delete.
+"""Recognizes a column that marks deleted rows, in a change log, a history table or a table with soft deletes.
 
 Such a row would be stored as a record, although its source has deleted it (journal/decisions/deleted-rows.md).
 """
@@ -14,12 +14,16 @@ _FLAG_NAME = re.compile(
     r"(?:.* )?(?:(?:is|has|was|soft)?(?:deleted?|tombstoned?|removed|erased|purged|discarded|destroyed|trashed)"
     r"|deletion|removal|erasure|del(?= ?fl))"
     r"(?: ?(?:at|on|date|datetime|time|timestamp|ts|dt|utc|flag|flg|ind|indicator|marker|yn))*"
+    r"|dbt valid to"
 )
+# A history table keeps every version of a row, and this flag is false in the deleted and the replaced ones.
+_CURRENT_FLAG_NAME = re.compile(r"fivetran active|(?:dw |scd |row )?(?:is ?current|current (?:flag|flg|ind|indicator))")
+_FALSE_VALUE = re.compile(r"0(?:\.0+)?(?:e-\d+)?|\x00|f|false|n|no")
 _OPERATION_NAME = re.compile(r"(?:.*\b(?:op|oper|operation|action|change|cdc|dml|iud|crud|rowkind|row kind).*)?")
 _STATE_NAME = re.compile(r".*\b(?:event|type|kind|status|state).*")
 # A false flag, also as a decimal or as a byte, a missing value, or a date that stands for "never".
 _UNSET_VALUE = re.compile(
-    r"|0(?:\.0+)?(?:e-\d+)?|\x00|f|false|n|no|null|none|na[nt]?|n/a|\\n"
+    rf"|{_FALSE_VALUE.pattern}|null|none|na[nt]?|n/a|\\n"
     r"|-?infinity|(?:000[01]|1753|1900|1970|2999|9999)-.*"
 )
 _DELETE_WORD = r".*(?:delet|remove).*"
@@ -37,7 +41,10 @@ def _split_words(name: str) -> str:
 
 
 def may_mark_deletions(name: str) -> bool:
-    return any(pattern.fullmatch(_split_words(name)) for pattern in (_FLAG_NAME, _OPERATION_NAME, _STATE_NAME))
+    return any(
+        pattern.fullmatch(_split_words(name))
+        for pattern in (_FLAG_NAME, _CURRENT_FLAG_NAME, _OPERATION_NAME, _STATE_NAME)
+    )
 
 
 def find_deleted_row(name: str, column: pa.Array) -> int | None:
@@ -52,6 +59,8 @@ def find_deleted_row(name: str, column: pa.Array) -> int | None:
         return None  # Any other nested or binary column is no marker.
     if _FLAG_NAME.fullmatch(words):
         deleted_values = (value for value in values if not _UNSET_VALUE.fullmatch(value.as_py().strip().lower()))
+    elif _CURRENT_FLAG_NAME.fullmatch(words):
+        deleted_values = (value for value in values if _FALSE_VALUE.fullmatch(value.as_py().strip().lower()))
     elif len(values) <= _MAX_OPERATION_COUNT:
         patterns = _CODES if _OPERATION_NAME.fullmatch(words) else _WORDS
         delete_pattern, other_pattern = _SQL_SERVER_CODES if name == "__$operation" else patterns

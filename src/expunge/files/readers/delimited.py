@@ -5,7 +5,7 @@ import csv
 import re
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from itertools import islice
 from pathlib import Path
@@ -13,16 +13,23 @@ from typing import TYPE_CHECKING, NamedTuple
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
 import pyarrow.csv
 from numpy.typing import NDArray
 
 from expunge.api import MAX_TEXT_BYTES
 from expunge.errors import InvalidInputError
-from expunge.files.readers.blocks import BLOCK_BYTES, BlockParser, ParsedBlock, RejectedRow
-from expunge.files.readers.columns import ColumnFinder, count_known_names, list_ignored_columns, normalize_name
+from expunge.files.readers.blocks import BLOCK_BYTES, MARKER_PREFIX, BlockParser, ParsedBlock, RejectedRow
+from expunge.files.readers.columns import (
+    ColumnFinder,
+    count_known_names,
+    list_ignored_columns,
+    list_known_names,
+    normalize_name,
+)
 from expunge.files.readers.delimited_rows import END_OFFSET, FIELD_COUNT, NEXT_LINE_INDEX, scan_rows
-from expunge.files.readers.escapes import has_export_columns, has_export_dialect
+from expunge.files.readers.escapes import ESCAPED_FIELDS, has_export_columns
+from expunge.files.readers.second_headers import MIN_COLUMN_COUNT, match_headers, may_be_other_header
+from expunge.files.readers.text_dumps import DUMP_ADVICE, convert_escapes, match_escapes, match_needless_quotes
 from expunge.files.readers.text_files import ENCODING_ADVICE, MAX_ROW_BYTES, open_text_file
 from expunge.files.readers.values import LabelConverter
 from expunge.files.record_mapping import RecordMapping
@@ -33,8 +40,6 @@ if TYPE_CHECKING:
 _DELIMITERS = ",\t;|"
 _HEADER_SEARCH_BYTES = 1024**2
 _MAX_TITLE_LINES = 50
-# Two of their headings identify a second header.
-_HEADING_FIELDS = ("user_id", "record_id", "text", "label")
 _QUOTING_ADVICE = 'write a quote inside a quoted field as "", or give --no-quoting if quotes are ordinary text'
 _ESCAPE_ADVICE = 'the file has the backslash escape \\", as Spark writes it; give --backslash-escapes'
 # Programs often write these formats without any quoting, unlike CSV.
@@ -53,20 +58,29 @@ class _Layout:
     header: _Header
     columns: dict[str, list[int]]
     mapping: RecordMapping
-    has_export_dialect: bool
+    labels: LabelConverter
+    # The file has a separator and an unquoted header as a text dump has, and no flag says whether it is one.
+    may_be_dump: bool
 
 
 def split_delimited_file(path: Path, finder: ColumnFinder, mapping: RecordMapping) -> Iterator[BlockParser]:
     if mapping.no_quoting and (mapping.backslash_escapes or mapping.multiline_quotes):
         raise InvalidInputError("--no-quoting excludes --backslash-escapes and --multiline-quotes")
+    if mapping.escapes == "dump":
+        if mapping.backslash_escapes or mapping.multiline_quotes:
+            raise InvalidInputError("--escapes dump excludes --backslash-escapes and --multiline-quotes")
+        mapping = replace(mapping, no_quoting=True, backslash_escapes=True)
     with open_text_file(path, mapping.encoding) as stream:
-        head = stream.read(_HEADER_SEARCH_BYTES)
-        data = head.removeprefix(codecs.BOM_UTF8)
+        data = stream.read(_HEADER_SEARCH_BYTES).removeprefix(codecs.BOM_UTF8)
         lines = data.splitlines(keepends=True)
         header = _find_header(lines, finder, mapping)
-        layout = _Layout(
-            header, finder.find_columns(header.names, may_be_record=True), mapping, has_export_dialect(head)
+        may_be_dump = (
+            header.delimiter in _UNQUOTED_DELIMITERS
+            and not (mapping.escapes or mapping.backslash_escapes)
+            and not (header.line_count and b'"' in lines[header.line_count - 1])
         )
+        columns = finder.find_columns(header.names, may_be_record=True)
+        layout = _Layout(header, columns, mapping, LabelConverter(mapping), may_be_dump)
         _check_title(lines[: header.line_count], layout)
         data = data[sum(map(len, lines[: header.line_count])) :]
         line_number = header.line_count + 1
@@ -134,7 +148,7 @@ def _create_reader(lines: Iterable[bytes], delimiter: str, mapping: RecordMappin
 
 def _check_title(lines: list[bytes], layout: _Layout) -> None:
     """Refuse a record among `lines`, which end with the header and are skipped. A sorted file may have some."""
-    labels, label_indexes = LabelConverter(layout.mapping), layout.columns.get("label", [])
+    labels, label_indexes = layout.labels, layout.columns.get("label", [])
     names, id_selector = layout.header.names, layout.mapping.user_id_column or ""
     # Positions match any row. pandas numbers unnamed columns from 0.
     is_known_header = count_known_names(names) or names == list(map(str, range(len(names))))
@@ -164,7 +178,6 @@ def _parse_block(layout: _Layout, data: bytes, rows: NDArray[np.int64], first_li
     if layout.header.delimiter in _UNQUOTED_DELIMITERS and not layout.mapping.multiline_quotes:
         is_multiline = np.diff(rows[:, NEXT_LINE_INDEX], prepend=0) > 1
         _check_multiline_rows(row_texts.filter(is_multiline), line_numbers[is_multiline], layout.header)
-    _check_no_reordered_header(row_texts, line_numbers, layout)
     field_counts = rows[:, FIELD_COUNT]
     is_complete = field_counts == column_count
     malformed_rows = [
@@ -176,8 +189,18 @@ def _parse_block(layout: _Layout, data: bytes, rows: NDArray[np.int64], first_li
         )
         for index in np.flatnonzero(~is_complete & (field_counts > 0))
     ]
+    header_positions = (
+        [] if layout.mapping.single_table else list(islice(_find_malformed_headers(malformed_rows, layout), 1))
+    )
+    last_position = int(line_numbers[field_counts >= min(column_count, MIN_COLUMN_COUNT)].max(initial=0))
     if not is_complete.any():
-        return ParsedBlock({}, line_numbers[:0], malformed_rows)
+        return ParsedBlock(
+            {},
+            line_numbers[:0],
+            malformed_rows,
+            header_position=min(header_positions, default=None),
+            last_position=last_position,
+        )
     if not is_complete.all():
         row_texts = row_texts.filter(is_complete)
     used_names = list({f"f{index}" for indexes in layout.columns.values() for index in indexes})
@@ -186,9 +209,13 @@ def _parse_block(layout: _Layout, data: bytes, rows: NDArray[np.int64], first_li
         # Arrow would remove it, unlike `scan_rows`, and take a following quote for the start of a quoted field.
         content = pa.py_buffer(b"\n" + content.to_pybytes())
     has_escapes = layout.mapping.backslash_escapes
+    if layout.mapping.escapes == "dump":
+        content = pa.py_buffer(convert_escapes(content.to_pybytes()))
+    elif has_escapes:
+        content = _escape_unquoted_backslashes(content, layout.header.delimiter)
     table = pyarrow.csv.read_csv(
-        _escape_unquoted_backslashes(content, layout.header.delimiter) if has_escapes else content,
-        pyarrow.csv.ReadOptions(use_threads=False, block_size=len(data) + 1, autogenerate_column_names=True),
+        content,
+        pyarrow.csv.ReadOptions(use_threads=False, block_size=len(content) + 1, autogenerate_column_names=True),
         pyarrow.csv.ParseOptions(
             delimiter=layout.header.delimiter,
             quote_char=False if layout.mapping.no_quoting else '"',
@@ -202,13 +229,19 @@ def _parse_block(layout: _Layout, data: bytes, rows: NDArray[np.int64], first_li
     columns = {
         field: [table[f"f{index}"].combine_chunks() for index in indexes] for field, indexes in layout.columns.items()
     }
+    line_numbers = line_numbers[is_complete]
+    if layout.may_be_dump and (b"\\" in data or b'"' in data):
+        _check_not_dump(row_texts, columns, line_numbers, layout)
+    if not layout.mapping.single_table:
+        header_positions += line_numbers[_match_headers(columns, layout)][:1].tolist()
     return ParsedBlock(
         columns,
-        line_numbers[is_complete],
+        line_numbers,
         malformed_rows,
         list_ignored_columns(layout.header.names, layout.columns),
         has_export_columns=has_export_columns(layout.header.names),
-        has_export_dialect=layout.has_export_dialect,
+        header_position=min(header_positions, default=None),
+        last_position=last_position,
     )
 
 
@@ -224,31 +257,49 @@ def _check_encoding(row_texts: pa.Array, data: bytes, first_line_number: int) ->
         raise
 
 
-def _check_no_reordered_header(row_texts: pa.Array, line_numbers: NDArray[np.int64], layout: _Layout) -> None:
-    """Refuse the header of a joined file with another column order. Its records may be valid in both orders."""
-    names, delimiter = layout.header.names, layout.header.delimiter
-    indexes = [index for field in _HEADING_FIELDS for index in layout.columns.get(field, ())]
-    headings = {normalize_name(names[index]): index for index in indexes if any(map(str.isalpha, names[index]))}
-    if len(headings) < 2:
-        return
-    any_heading = "|".join("[ _-]*".join(rf"\x{{{ord(item):x}}}" for item in heading) for heading in headings)
-    cell, separator = rf'[\x{{feff}} "]*({any_heading})[\s"]*', rf"\x{{{ord(delimiter):x}}}"
-    pattern = rf"(?i)(^|{separator}){cell}({separator}.*)?{separator}{cell}({separator}|$)"
-    labels = LabelConverter(layout.mapping)
-    for row_index in np.flatnonzero(pc.match_substring_regex(row_texts, pattern)):
-        lines = row_texts[row_index].as_py().encode().removeprefix(codecs.BOM_UTF8).splitlines(keepends=True)
-        with suppress(csv.Error):
-            # Without a final line break, the first file's last row precedes the header.
-            cells = next(_create_reader(lines, delimiter, layout.mapping))[-len(names) :]
-            if len(cells) < len(names) or not all(any(map(str.isalpha, cells[index])) for index in indexes):
-                continue
-            positions = {name: index for index, name in enumerate(map(normalize_name, cells)) if name in headings}
-            is_record = any(labels.is_valid_label(cells[index]) for index in layout.columns.get("label", ()))
-            if not is_record and len(positions) > 1 and not positions.items() <= headings.items():
-                raise InvalidInputError(
-                    f"line {line_numbers[row_index]} is a header with another column order; import each table as a"
-                    " file of its own"
-                )
+def _match_headers(columns: dict[str, list[pa.Array]], layout: _Layout) -> np.ndarray:
+    cells = {field: arrays[0] for field, arrays in columns.items() if not field.startswith(MARKER_PREFIX)}
+    names = {normalize_name(name) for name in layout.header.names if any(map(str.isalpha, name))}
+    return match_headers(cells, layout.labels, names | list_known_names())
+
+
+def _find_malformed_headers(rows: list[RejectedRow], layout: _Layout) -> Iterator[int]:
+    """Yield the positions of the `rows` with a wrong field count that may be a header."""
+    column_count = len(layout.header.names)
+    for row in rows:
+        lines = row.content.encode().removeprefix(codecs.BOM_UTF8).splitlines(keepends=True)
+        with suppress(csv.Error):  # A field beyond the module's size limit is no column name.
+            cells = next(_create_reader(lines, layout.header.delimiter, layout.mapping), [])
+            # If the first file lacks its final line break, the header continues its last row.
+            if len(cells) >= 2 * column_count - 1:
+                cells = cells[column_count - 1 :]
+                cells[0] = "heading"
+            if len(cells) == column_count:
+                columns = {
+                    field: [pa.array([cells[indexes[0]]], pa.large_string())]
+                    for field, indexes in layout.columns.items()
+                }
+                if _match_headers(columns, layout)[0]:
+                    yield row.position
+            elif may_be_other_header(cells, layout.labels):
+                yield row.position
+
+
+def _check_not_dump(
+    row_texts: pa.Array, columns: dict[str, list[pa.Array]], line_numbers: NDArray[np.int64], layout: _Layout
+) -> None:
+    """Refuse a cell that has another value if the file is a text dump."""
+    for field in ESCAPED_FIELDS:
+        if field in columns and (has_escape := match_escapes(columns[field][0])).any():
+            location = f"line {line_numbers[has_escape.argmax()]}, field {field}"
+            raise InvalidInputError(f"{location}: has a backslash that may be an escape; {DUMP_ADVICE}")
+    if "text" in columns and not (layout.mapping.no_quoting or layout.mapping.multiline_quotes):
+        is_quoted = match_needless_quotes(row_texts, layout.columns["text"][0], layout.header.delimiter)
+        if is_quoted.any():
+            raise InvalidInputError(
+                f"line {line_numbers[is_quoted.argmax()]}, field text: has quotes that may be part of the text;"
+                f" {DUMP_ADVICE}. --no-quoting keeps the quotes of any file"
+            )
 
 
 def _check_multiline_rows(row_texts: pa.Array, line_numbers: NDArray[np.int64], header: _Header) -> None:

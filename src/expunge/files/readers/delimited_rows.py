@@ -22,6 +22,7 @@ def scan_rows(
     """Return one entry for each complete row of `data`, and whether the next row has text after a closing quote.
 
     `data` starts at a row. A row ends with LF, CRLF or CR. The field count of a row without content is 0.
+    With `has_escapes`, a backslash escapes a byte inside quotes, or anywhere if not `is_quoting`.
     """
     max_row_count = 0
     for index in range(len(data)):
@@ -29,10 +30,11 @@ def scan_rows(
     rows = np.empty((max_row_count, 3), np.int64)
     row_count, line_index, field_count = 0, 0, 1
     state, has_content = _FIELD_START, False
+    escaped_state = _QUOTED if is_quoting else _UNQUOTED
     for index in range(len(data)):
         byte = data[index]
-        if has_escapes and (state == _AFTER_ESCAPE or (state == _QUOTED and byte == _BACKSLASH)):
-            state, has_content = _QUOTED if state == _AFTER_ESCAPE else _AFTER_ESCAPE, True
+        if has_escapes and (state == _AFTER_ESCAPE or (byte == _BACKSLASH and (state == _QUOTED or not is_quoting))):
+            state, has_content = escaped_state if state == _AFTER_ESCAPE else _AFTER_ESCAPE, True
             line_index += byte == _LINE_FEED
         elif byte > _QUOTE and byte != delimiter and state != _AFTER_QUOTE:
             state, has_content = max(state, _UNQUOTED), True

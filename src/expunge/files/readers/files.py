@@ -1,6 +1,7 @@
 """Reads a record file of any format as blocks of validated records."""
 
 import json
+import shlex
 from collections.abc import Iterator
 from contextlib import suppress
 from functools import partial
@@ -51,6 +52,7 @@ from expunge.files.readers.json_lines import split_json_lines_file
 from expunge.files.readers.null_words import find_missing_ids
 from expunge.files.readers.parquet import split_parquet_file
 from expunge.files.readers.rounded_columns import RoundedColumnCheck
+from expunge.files.readers.second_headers import check_single_table
 from expunge.files.readers.totals import TOTAL_LABEL, TOTAL_REASON, ends_with_total
 from expunge.files.readers.values import LabelConverter, convert_features
 from expunge.files.record_mapping import RecordMapping
@@ -110,7 +112,8 @@ def read_blocks(
             block = _add_partitions(block, finder, partition_values)
             return _validate_block(block, ensemble, mapping, labels, checks, check_rows, file_checks, scans)
 
-        yield from map_in_threads(read_block, _split_file(path, file_format, finder, mapping))
+        blocks = map_in_threads(read_block, _split_file(path, file_format, finder, mapping))
+        yield from check_single_table(blocks)
         for column_check in column_checks:
             column_check.check_column()
         file_checks.check_columns()
@@ -164,7 +167,7 @@ def _add_partitions(block: ParsedBlock, finder: ColumnFinder, values: dict[str, 
     return block
 
 
-def _apply_markers(block: ParsedBlock) -> RowErrors:
+def _apply_markers(block: ParsedBlock, mapping: RecordMapping) -> None:
     """Remove the marker columns and the escapes from `block`. A deleted row is a fault of the whole file."""
     declared_escapes = None
     for key in [key for key in block.columns if key.startswith(MARKER_PREFIX)]:
@@ -173,13 +176,15 @@ def _apply_markers(block: ParsedBlock) -> RowErrors:
             if key == ESCAPE_MARKER:
                 declared_escapes = column.cast(pa.large_string())
             elif (row_index := find_deleted_row(name, column)) is not None:
+                flag = f"--ignore-columns {shlex.quote(name)}" if name else "--keep-deleted-rows"
                 # Leaving out only this row would keep the earlier rows of its record.
                 raise InvalidInputError(
-                    f"{block.position_unit} {block.positions[row_index]}: column {name or '(unnamed)'} marks a deleted"
-                    " row, which would be stored as a record. Import only the rows that still exist, and erase the"
-                    " deleted records that are already stored; or give --keep-deleted-rows"
+                    f"{block.position_unit} {block.positions[row_index]}: column {name or '(unnamed)'} may mark a"
+                    " deleted row, which would be stored as a record. If the column has another meaning, such as a"
+                    f" moderator's verdict, give {flag}. If its source has deleted the row, import only the rows that"
+                    " still exist, and erase the deleted records that are already stored; or give --keep-deleted-rows"
                 )
-    return remove_escapes(block, declared_escapes)
+    remove_escapes(block, declared_escapes, mapping.escapes)
 
 
 def _validate_block(
@@ -192,7 +197,8 @@ def _validate_block(
     file_checks: FileChecks,
     scans: list[IdScan],
 ) -> RecordBlock:
-    errors, position_unit = _apply_markers(block), block.position_unit
+    _apply_markers(block, mapping)
+    errors: RowErrors = {}
     table = _convert_columns(block, get_record_schema(ensemble), mapping, labels, file_checks, errors)
     checked_fields = [] if mapping.verbatim_ids or checks.is_export else list(ID_FIELDS)
     if checked_fields and is_user_export(block, table):
@@ -222,14 +228,14 @@ def _validate_block(
     if refusals := check_rows(records):
         errors |= {int(valid_indexes[index]): error for index, error in refusals.items()}
         records = records.take(np.delete(np.arange(len(records)), list(refusals)))
-    if not errors:
-        return RecordBlock(records, sorted(block.malformed_rows), position_unit, block.ignored_columns)
     rejected_rows = [
         _create_rejected_row(int(block.positions[index]), *error, cells)
         for (index, error), cells in zip(errors.items(), _get_source_cells(block, list(errors)), strict=True)
     ]
     rejected_rows = sorted(block.malformed_rows + rejected_rows)
-    return RecordBlock(records, rejected_rows, position_unit, block.ignored_columns)
+    return RecordBlock(
+        records, rejected_rows, block.position_unit, block.ignored_columns, block.header_position, block.last_position
+    )
 
 
 def _create_rejected_row(position: int, field: str, reason: str, cells: dict[str, Any]) -> RejectedRow:
@@ -240,6 +246,8 @@ def _create_rejected_row(position: int, field: str, reason: str, cells: dict[str
 
 def _get_source_cells(block: ParsedBlock, row_indexes: list[int]) -> list[dict[str, Any]]:
     """Return record field -> source cell for each row. Features are left out."""
+    if not row_indexes:
+        return []
     table = pa.table({field: arrays[0] for field, arrays in block.columns.items() if field != "features"})
     # Python cannot represent every date that validation refuses.
     schema = pa.schema(

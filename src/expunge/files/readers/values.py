@@ -39,14 +39,19 @@ class LabelConverter:
     def is_valid_label(self, spelling: str) -> bool:
         return _normalize_label(spelling) in self._labels
 
+    def map_labels(self, column: pa.Array) -> pa.Array:
+        """Return the labels, with null for each invalid one."""
+        encoded = column.dictionary_encode(null_encoding="encode")
+        spellings = (_normalize_label("" if value is None else str(value)) for value in encoded.dictionary.to_pylist())
+        return pa.array(map(self._labels.get, spellings), pa.int8()).take(encoded.indices)
+
     def convert_labels(self, column: pa.Array) -> tuple[pa.Array, dict[int, str]]:
         """Return the labels, and the reason for each row index that has an invalid label."""
-        encoded = column.dictionary_encode(null_encoding="encode")
-        spellings = [_normalize_label("" if value is None else str(value)) for value in encoded.dictionary.to_pylist()]
-        labels = pa.array([self._labels.get(spelling) for spelling in spellings], pa.int8()).take(encoded.indices)
+        labels = self.map_labels(column)
+        row_indexes = pc.indices_nonzero(labels.is_null())
         return labels, {
-            index: "is missing" if spellings[encoded.indices[index].as_py()] in NULL_SPELLINGS else self._reason
-            for index in pc.indices_nonzero(labels.is_null()).to_pylist()
+            index: "is missing" if str(value).strip().lower() in NULL_SPELLINGS else self._reason
+            for index, value in zip(row_indexes.to_pylist(), column.take(row_indexes).to_pylist(), strict=True)
         }
 
 
