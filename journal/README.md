@@ -58,6 +58,7 @@ iteration, individual erasure and ingest job.
 - [Segment format](decisions/segment-format.md)
 - [Checkpoint format](decisions/checkpoint-format.md)
 - [The replicated object store: sweeping and repair](decisions/object-store-sweep-and-repair.md)
+- [A gateway is ready only once its node has caught up](decisions/readiness-after-a-start.md)
 - [Background work on a shared disk](decisions/disk-contention.md)
 - [One I/O scheduler for each node](decisions/io-scheduler.md)
 - [Checkpoints and models in memory first](decisions/memory-first.md)
@@ -418,6 +419,7 @@ iteration, individual erasure and ingest job.
 - [Behind nginx, `wait_until` fails if a gateway freezes](bugs/nginx-wait-fails-on-frozen-gateway.md)
 - [A node that is refused for its plug-in blocks every purge](bugs/nodes-refused-node-blocks-purges.md)
 - [A repeated `remove-node` gets 404 after a failover](bugs/nodes-repeated-removal-fails.md)
+- [Replacing each volume after the readiness probe loses objects](bugs/nodes-ready-before-repair.md)
 - [A node with a wrong version of the unpromoted founding plug-in fails backups](bugs/nodes-wrong-plug-in-fails-backups.md)
 - [`POST /v1/predict?ensemble=next` scored with the promoted ensemble](bugs/predict-ignores-ensemble-query.md)
 - [A purge did not wait for an unmounted objects directory](bugs/purge-unmounted-objects-directory.md)

@@ -14,6 +14,7 @@ import pytest
 from expunge.errors import RolledBackError, UnavailableError
 from expunge.formats import EPOCH_SHIFT
 from expunge.recovery.history import SKIPPED_EPOCH_COUNT
+from expunge.services.controller.version_reservation import RESERVED_VERSION_COUNT
 from tests.support.commands import get_json_output, run_expunge
 from tests.support.disks import (
     create_canary,
@@ -272,7 +273,7 @@ def test_refused_restore_changes_nothing(start_cluster, tmp_path):
     assert read_files(cluster.data_directory, OBJECT_PATTERN) == old_objects
     cluster.start()
     with cluster.create_client() as client:
-        assert client.predict(TEXTS, timeout_seconds=WAIT_SECONDS).version == version
+        assert client.predict(TEXTS, timeout_seconds=WAIT_SECONDS).version == version + RESERVED_VERSION_COUNT
 
 
 @pytest.mark.parametrize("state", ["acknowledged", "purged"])

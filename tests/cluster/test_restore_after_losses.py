@@ -194,7 +194,8 @@ def test_erasure_after_a_gap_in_the_ledger_survives_and_the_lost_one_can_be_repe
     with cluster.create_client() as client:
         first_served_version = client.predict(["word1"]).version
         check_cluster(client, RECORDS, ["u1"])
-        assert result["version"] == client.get_erasure(later.id).first_clean_version <= first_served_version
+        # The start that skips the archive begins another epoch.
+        assert result["version"] <= client.get_erasure(later.id).first_clean_version <= first_served_version
         repeated = client.erase(["u0"], wait="purged")
         assert repeated.first_clean_version > first_served_version
     # The entry after the gap stays in the ledger, and hinders no later backup or restore.

@@ -156,16 +156,22 @@ def print_status_error(body: StatusErrorBody, as_json: bool) -> None:
         print_error(body.error, body.code, as_json)
 
 
+def fetch_problems(client: Client) -> tuple[ClusterStatus | None, list[Problem]]:
+    """The status is None if the request has failed. The only problem is then that failure."""
+    try:
+        status = client.get_status()
+    except (UnavailableError, OverloadedError) as error:
+        return None, create_status_error(error).problems
+    return status, status.problems
+
+
 def wait_until_healthy(client: Client, timeout_seconds: float, ignored_codes: Sequence[str] = ()) -> ClusterStatus:
     start_time = problem_time = time.monotonic()
     while True:
-        try:
-            status = client.get_status()
-            problems = [problem for problem in status.problems if problem.code not in ignored_codes]
-        except (UnavailableError, OverloadedError) as error:
-            problems = create_status_error(error).problems
+        status, problems = fetch_problems(client)
+        problems = [problem for problem in problems if status is None or problem.code not in ignored_codes]
         now = time.monotonic()
-        if compute_health(problems) != "healthy":
+        if status is None or compute_health(problems) != "healthy":
             problem_time = now
             if now - start_time >= timeout_seconds:
                 raise UnavailableError(

@@ -14,6 +14,7 @@ from expunge.services.gateway.activity import ActivityRecorder
 from expunge.services.gateway.context import GatewayContext
 from expunge.services.gateway.http import Endpoint, create_json_response, decode_query
 from expunge.services.gateway.metrics import GatewayMetrics
+from expunge.services.gateway.node_readiness import NodeReadiness
 from expunge.services.openapi import Contract, create_document
 from expunge.services.predictor.operations import METRICS_CONTRACT, list_operations
 
@@ -51,6 +52,7 @@ class MonitoringRoutes:
         self._stop = stop
         page_directory = files(__package__) / "status_page"
         self._page_files = {name: (page_directory / name).read_bytes() for name in PAGE_MEDIA_TYPES}
+        self.node_readiness = NodeReadiness(context.settings)
         self.activity = ActivityRecorder(context.leader)
         self.metrics = GatewayMetrics(context.leader, context.ledger, context.settings)
         self.endpoints = [
@@ -71,11 +73,13 @@ class MonitoringRoutes:
         return create_json_response(Liveness(True))
 
     async def check_readiness(self, request: Request) -> Response:
-        """Succeed while a gateway reaches a leader, or a predictor holds a lease, and it is not draining."""
+        """Succeed while the gateway reaches a leader, its node has caught up, and it is not draining."""
         if self._stop.is_set():
             raise UnavailableError("the gateway is draining")
         if not self._has_leader():
             raise UnavailableError("the gateway reaches no leader")
+        if reason := self.node_readiness.get_wait_reason():
+            raise UnavailableError(f"the node has not caught up: {reason}")
         return create_json_response(Readiness(True))
 
     async def get_activity(self, request: Request) -> Response:

@@ -65,6 +65,7 @@ async def run_gateway(settings: ProcessSettings, stop: asyncio.Event) -> None:
     async with asyncio.TaskGroup() as tasks:
         background_tasks = [
             tasks.create_task(monitoring.activity.record_samples()),
+            tasks.create_task(monitoring.node_readiness.follow_node()),
             tasks.create_task(routes.erasures.follow_changes()),
             tasks.create_task(routes.erasures.submissions.process_groups()),
             tasks.create_task(routes.erasures.lookups.process_groups()),

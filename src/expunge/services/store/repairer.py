@@ -16,7 +16,8 @@ from collections import defaultdict
 from expunge.config import NodeConfig
 from expunge.control.replicas import ReplicaLayout, get_layout, get_placement_group
 from expunge.errors import ExpungeError, UnavailableError
-from expunge.formats import ObjectReference, is_model_key
+from expunge.formats import BATCH_GROUP, ObjectReference, is_model_key
+from expunge.services.store.catch_up import CatchUpTracker
 from expunge.services.store.concurrency import repeat_forever, run_for_each
 from expunge.services.store.directory import ObjectDirectory
 from expunge.services.store.options import StoreOptions
@@ -63,8 +64,9 @@ class Repairer:
         # The references, the change count, the layout and the live nodes with which each group last needed no repair.
         self._complete_states: dict[str, tuple[GroupReferences, int, ReplicaLayout, frozenset[str]]] = {}
         self._missing_keys: set[str] = set()
-        # The manifests that this node holds and could not read in the last pass. Each may list missing objects.
-        self._unread_manifest_count = 0
+        # The manifests that the last pass needed and could not read. Each may list missing objects.
+        self._unread_manifests: list[ObjectReference] = []
+        self.catch_up = CatchUpTracker()
         # See the fields of PollSweep.
         self.counted_node_names: frozenset[str] = frozenset()
         self.unreachable_nodes: set[NodeConfig] = set()
@@ -80,7 +82,7 @@ class Repairer:
             time.monotonic() - 2 * self._options.write_delay_seconds,
         )
         missing_count = sum(model_times.get(key, -math.inf) <= earliest_time for key in self._missing_keys)
-        return missing_count + self._unread_manifest_count
+        return missing_count + sum(self._directory.has_copy(item) for item in self._unread_manifests)
 
     def record_lost_key(self, key: str) -> None:
         self._lost_view_counts.setdefault(key, self._references.view_count)
@@ -128,9 +130,8 @@ class Repairer:
 
     async def _probe_peers(self) -> None:
         async def probe_peer(peer: NodeConfig) -> None:
-            request = ConfirmCopies([], peer.name)
             try:
-                await self._pool.call(peer.host, peer.get_port("store"), request, _HEARTBEAT_TIMEOUT_SECONDS)
+                await self._confirm_copies(peer, [], _HEARTBEAT_TIMEOUT_SECONDS)
             except ExpungeError:
                 if time.monotonic() - self._last_answer_times.get(peer.name, math.inf) > _HEARTBEAT_TIMEOUT_SECONDS:
                     self.unreachable_nodes.add(peer)
@@ -148,6 +149,7 @@ class Repairer:
         missing: list[ObjectReference] = []
         surplus: list[ObjectReference] = []
         manifest_deadline = time.monotonic() + _PASS_SECONDS
+        groups, view_count = list(self._references.groups), self._references.view_count
 
         async def inspect_group(group: str) -> None:
             group_references = self._references.get_group(group)
@@ -164,7 +166,7 @@ class Repairer:
                     async with asyncio.timeout(_MANIFEST_TIMEOUT_SECONDS):
                         await group_references.read_manifests(self._objects)
             if is_needed:
-                unread_manifests.extend(filter(self._directory.has_copy, group_references.unread_manifests))
+                unread_manifests.extend(group_references.unread_manifests)
             group_missing, group_surplus = self._compare_copies(group_references)
             missing.extend(group_missing)
             surplus.extend(group_surplus)
@@ -172,18 +174,62 @@ class Repairer:
                 self._complete_states[group] = state
             await asyncio.sleep(0)  # Object calls share this event loop.
 
-        await run_for_each(inspect_group, list(self._references.groups), _WORKER_COUNT)
+        await run_for_each(inspect_group, groups, _WORKER_COUNT)
         missing = self._exclude_new_models(missing)
-        overdue = [reference for reference in missing if reference.key in self._missing_keys]
+        incomplete_groups = self.catch_up.select_incomplete_groups(groups)
+        overdue = [
+            item for item in missing if item.key in self._missing_keys or get_group(item.key) in incomplete_groups
+        ]
         self._missing_keys = {reference.key for reference in missing}
-        self._unread_manifest_count, self.counted_node_names = len(unread_manifests), self._live_names
+        self._unread_manifests, self.counted_node_names = unread_manifests, self._live_names
         self._lost_view_counts = {
             key: view_count for key, view_count in self._lost_view_counts.items() if key in self._missing_keys
         }
         random.shuffle(overdue)  # Objects that cannot be read must not starve the others.
         deadline = time.monotonic() + _PASS_SECONDS
         await run_for_each(self._pull_copy, (item for item in overdue if time.monotonic() < deadline), _WORKER_COUNT)
+        await self._record_catch_up(incomplete_groups, missing, view_count)
         await self._drop_surplus(surplus)
+
+    async def _record_catch_up(self, groups: set[str], missing: list[ObjectReference], view_count: int) -> None:
+        required_keys: dict[str, set[str]] = {group: set() for group in groups}
+        absent = [
+            item
+            for item in missing
+            if get_group(item.key) in groups
+            and not self._directory.has_copy(item)
+            # The records of a compacted batch are in the shards' segments.
+            and (get_group(item.key) != BATCH_GROUP or self._references.get_reference(item.key))
+        ]
+        for item in (*absent, *self._unread_manifests):
+            if (group := get_group(item.key)) in groups and self._node.name in self._get_owners(item.key):
+                required_keys[group].add(item.key)
+        is_available = bool(absent) and any(
+            await asyncio.gather(*(self._may_have_any_copy(peer, absent) for peer in self._peers.values()))
+        )
+        unavailable_keys = set() if is_available else {item.key for item in absent}
+        self.catch_up.record_pass(required_keys, unavailable_keys, (view_count, self._references.view_count))
+
+    async def _may_have_any_copy(self, peer: NodeConfig, references: list[ObjectReference]) -> bool:
+        """A failed pull does not show this, because on a slow link it times out although the peer has the copy."""
+        try:
+            await self._confirm_copies(peer, [], _HEARTBEAT_TIMEOUT_SECONDS)
+        except ExpungeError:
+            return False
+        try:
+            for start in range(0, len(references), _MAX_CONFIRMED_COUNT):
+                if await self._confirm_copies(peer, references[start : start + _MAX_CONFIRMED_COUNT]):
+                    return True
+        except ExpungeError:
+            return True
+        return False
+
+    async def _confirm_copies(
+        self, peer: NodeConfig, references: list[ObjectReference], timeout_seconds: float = _CONFIRM_TIMEOUT_SECONDS
+    ) -> list[str]:
+        return await self._pool.call(
+            peer.host, peer.get_port("store"), ConfirmCopies(references, peer.name), timeout_seconds
+        )
 
     def _exclude_new_models(self, missing: list[ObjectReference]) -> list[ObjectReference]:
         """A new model has two copies, and is usually replaced before it needs a third.
@@ -256,6 +302,5 @@ class Repairer:
             return []
         if time.monotonic() - self._last_answer_times[peer.name] > _CONFIRM_TIMEOUT_SECONDS / 3:
             raise UnavailableError(f"{peer.name} does not answer heartbeats")
-        request = ConfirmCopies(references, peer.name)
-        keys = await self._pool.call(peer.host, peer.get_port("store"), request, _CONFIRM_TIMEOUT_SECONDS)
+        keys = await self._confirm_copies(peer, references)
         return [reference for reference in references if reference.key in keys]

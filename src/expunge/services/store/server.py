@@ -44,7 +44,7 @@ from expunge.storage.bucket.objects import Bucket
 from expunge.storage.objects.backends import open_bucket, open_object_store
 from expunge.storage.objects.files import get_objects_directory
 from expunge.storage.objects.inventory import RecoverBatches, RecoveredBatches, find_last_attempt_id
-from expunge.storage.objects.protocol import ReportCorruptCopy, UploadObject
+from expunge.storage.objects.protocol import GetCatchUpWaitReason, ReportCorruptCopy, UploadObject
 from expunge.storage.objects.restore_files import delete_restore_files, write_restore_marker
 from expunge.transport.rpc import Handler, RpcPool, RpcServer
 
@@ -54,6 +54,7 @@ logger = logging.getLogger(__name__)
 _HEARTBEAT_INTERVAL_SECONDS = 0.5
 # The leader answers at once while a purge waits, so a round that was not confirmed is not retried at once.
 _RETRY_SECONDS = 0.2
+_REMOVED_REASON = "was removed from the cluster"
 
 
 class Store:
@@ -112,6 +113,7 @@ class Store:
         self._unidentified_bucket = bucket
         self.request_types = list(handlers)
         handlers = {request_type: self._refuse_while_draining(handler) for request_type, handler in handlers.items()}
+        handlers[GetCatchUpWaitReason] = self._get_catch_up_wait_reason
         self._server = RpcServer(settings.secrets.list_accepted_values("internal_token"), cluster.tls, handlers)
         self._relay = WorkerRelay(settings, pool, self._objects)
         worker_handlers = self._relay.get_handlers()
@@ -142,6 +144,13 @@ class Store:
         references = self._references
         swept_keys = frozenset(key for key in request.model_keys if not references.is_known_live(key))
         return ClusterLayout(references.view.nodes, references.view.catalog, swept_keys)
+
+    async def _get_catch_up_wait_reason(self, request: GetCatchUpWaitReason) -> str | None:
+        if self._is_draining:
+            return _REMOVED_REASON
+        if not self._service.is_swept.is_set() or self._settings.node not in self._references.view.nodes:
+            return "has not joined the cluster"
+        return None if self._bucket else self._repairer.catch_up.wait_reason
 
     async def _recover_batches(self, bucket: Bucket | None, request: RecoverBatches) -> RecoveredBatches:
         from expunge.services.store.batch_recovery import BatchRecovery  # Only this call needs Arrow and Numba.
@@ -299,7 +308,11 @@ async def _wait_for_empty_disk(
     async def refuse_call(request: object) -> None:
         raise UnavailableError(f"the disk of {settings.node.name} was removed from the cluster")
 
-    handlers = dict.fromkeys(request_types, refuse_call)
+    async def get_wait_reason(request: GetCatchUpWaitReason) -> str:
+        return _REMOVED_REASON
+
+    handlers: dict[type[Request[Any]], Handler] = dict.fromkeys(request_types, refuse_call)
+    handlers[GetCatchUpWaitReason] = get_wait_reason
     server = RpcServer(settings.secrets.list_accepted_values("internal_token"), settings.config.cluster.tls, handlers)
     await server.start(settings.node.host, settings.node.get_port("store"))
     while not stop.is_set() and Path(settings.node_directory, "disk_id").exists():

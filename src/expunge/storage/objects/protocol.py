@@ -97,6 +97,10 @@ class ConfirmCopies(Request[list[str]], frozen=True):
     node_name: str
 
 
+class GetCatchUpWaitReason(Request[str | None], frozen=True):
+    """Return None if the store is a member and has caught up (`services/store/catch_up.py`), and otherwise why not."""
+
+
 # The calls of a restore. A store answers them only while it is restoring, when it sweeps nothing.
 
 
