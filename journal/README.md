@@ -188,6 +188,8 @@ iteration, individual erasure and ingest job.
 
 ## Fixed bugs
 
+- [A damaged kernel cache stopped every start](bugs/start-damaged-kernel-cache.md)
+- [Under Python 3.13, a cluster with an ordinary private authority had no leader](bugs/certificates-strict-python.md)
 - [Behind nginx, the log of an access request names only the proxy](bugs/access-log-names-the-proxy.md)
 - [A rollback undoes an erasure that was acknowledged while the archive lagged](bugs/archive-acknowledgment-without-archive.md)
 - [After a change of its endpoint, the status advises deleting the current archive](bugs/archive-alias-advises-deletion.md)

@@ -28,6 +28,7 @@ from expunge.errors import (
     StateChangedError,
     create_error,
 )
+from expunge.transport.tls import create_verifying_context
 
 JSON_HEADERS = {"Content-Type": "application/json"}
 RETRYABLE_STATUSES = frozenset({408, 409, 429, 502, 503, 504})
@@ -88,7 +89,7 @@ def create_reply_error(base_url: str, response: aiohttp.ClientResponse, body: by
 
 @functools.lru_cache(maxsize=8)
 def _create_tls_context(ca_certificate: str) -> ssl.SSLContext:
-    return ssl.create_default_context(cadata=ca_certificate)
+    return create_verifying_context(ca_certificate=ca_certificate)
 
 
 def _create_socket(address: aiohttp.AddrInfoType) -> socket.socket:
@@ -109,7 +110,7 @@ class HttpSession:
         self._authorization = f"Bearer {token.strip()}"
         self.prediction_authorization = f"Bearer {derive_prediction_token(token.strip())}"
         try:
-            self._tls: ssl.SSLContext | bool = ssl.create_default_context(cafile=ca_file) if ca_file else True
+            self._tls: ssl.SSLContext | bool = create_verifying_context(ca_file=ca_file) if ca_file else True
         except OSError as error:
             raise InvalidInputError(f"ca_file {ca_file}: {error}") from error
         self._worker_tls: dict[str, ssl.SSLContext] = {}

@@ -1,5 +1,6 @@
 """TLS contexts. The certificate authenticates the server, and a token authenticates the client."""
 
+import os
 import re
 import ssl
 from pathlib import Path
@@ -20,7 +21,17 @@ def create_server_context(tls: TlsConfig | None) -> ssl.SSLContext | None:
 
 def create_client_context(tls: TlsConfig | None) -> ssl.SSLContext | None:
     """Return a context that trusts only `tls.ca_file` and checks the host name."""
-    return None if tls is None else ssl.create_default_context(cafile=tls.ca_file)
+    return None if tls is None else create_verifying_context(ca_file=tls.ca_file)
+
+
+def create_verifying_context(
+    *, ca_file: str | os.PathLike[str] | None = None, ca_certificate: str | None = None
+) -> ssl.SSLContext:
+    """Return a client context that accepts the same certificates under every version of Python."""
+    context = ssl.create_default_context(cafile=ca_file, cadata=ca_certificate)
+    # From 3.13 on, this refuses the authority of a plain `openssl req -x509`, which has no key usage.
+    context.verify_flags &= ~ssl.VERIFY_X509_STRICT
+    return context
 
 
 def read_ca_certificates(tls: TlsConfig) -> str:
