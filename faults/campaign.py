@@ -181,7 +181,7 @@ class Campaign:
         }
         if bucket := self._cluster.bucket:
             self._bucket_searcher = DiskSearcher(BUCKET_NAME, bucket.mirror_directory, background_indexes)
-        # Every prefix to which a node was ever bound. That of a rehearsal is not among them.
+        # Every prefix to which a node was ever bound. That of a copy is not among them.
         self._prefix_names: set[str] = set()
         self._ordinary_count = self._operator_count = 0
         self._undealt_operator_kinds: list[str] = []

@@ -16,7 +16,6 @@ from pathlib import Path
 from faults.cluster import Cluster, signal_processes
 from faults.history import Outage, Restore
 from faults.injection import FaultKind, FaultMissedError, Target, copy_tree, freeze_processes
-from faults.rehearsal import rehearse_restore
 from faults.restore import (
     create_backup,
     list_surviving_texts,
@@ -25,6 +24,7 @@ from faults.restore import (
     start_cluster,
     stop_cluster,
 )
+from faults.restored_copy import restore_copy
 
 
 async def create_snapshots(target: Target, directories: list[Path]) -> dict[Path, Path]:
@@ -117,6 +117,7 @@ async def lose_disks(survivor_count: int, target: Target) -> AsyncIterator[str]:
     """The runbook "etcd majority loss". No erasure is sent again, because the ledger archive must hold them."""
     cluster, backup = target.cluster, await select_backup(target)
     lost_nodes = target.generator.sample(cluster.nodes, len(cluster.nodes) - survivor_count)
+    is_replacement = all(node in lost_nodes for node in cluster.list_quorum_nodes())
     directories = [node.disk_directory for node in lost_nodes]
     if not cluster.existing_etcd:
         directories += cluster.list_metadata_directories()
@@ -130,7 +131,9 @@ async def lose_disks(survivor_count: int, target: Target) -> AsyncIterator[str]:
             restore.lost_directory_ids = [item for node in lost_nodes for item in node.list_directory_ids()]
         await replace_directories(cluster, dict.fromkeys(directories))
         restore.surviving_texts = await asyncio.to_thread(list_surviving_texts, cluster)
-        detail = await run_restore(target, "--backup", backup.directory, "--allow-lost-ledger")
+        detail = await run_restore(
+            target, "--backup", backup.directory, "--allow-lost-ledger", *["--replace"] * is_replacement
+        )
     yield f"{sorted(node.name for node in lost_nodes)}, {detail}"
 
 
@@ -213,7 +216,7 @@ _define_exclusive_kind = partial(FaultKind, lease_counts=(0, 0), is_exclusive=Tr
 # A campaign deals these from a shuffled list, in which each occurs `weight` times.
 OPERATOR_KINDS = {
     "back_up_cluster": FaultKind(back_up_cluster, 2, (0, 0), reports_impairment=True),
-    "rehearse_restore": FaultKind(rehearse_restore, 2, (0, 0), reports_impairment=True),
+    "rehearse_restore": FaultKind(restore_copy, 2, (0, 0), reports_impairment=True),
     "restore_cluster": _define_exclusive_kind(restore_cluster, 1),
     "lose_ledger": _define_exclusive_kind(lose_ledger, 2),
     "lose_metadata": _define_exclusive_kind(lose_metadata, 2),

@@ -171,6 +171,18 @@ class ArchiveUnreadableError(RolledBackError):
     code = "archive_unreadable"
 
 
+class ClusterReplacedError(RolledBackError):
+    """Another incarnation of the cluster has claimed its ledger archive. These disks must serve nothing."""
+
+    code = "cluster_replaced"
+
+
+class IdentityConflictError(RolledBackError):
+    """The disks have another cluster id or location than the ledger archive. The operator must declare why."""
+
+    code = "identity_conflict"
+
+
 class ArchiveForkedError(RolledBackError):
     """The ledger and its archive each have erasures that the other lacks. Only `expunge restore` merges them."""
 

@@ -9,7 +9,7 @@ from expunge.cluster.archive_location import check_archive_location
 from expunge.cluster.credentials import generate_secrets, write_secrets
 from expunge.cluster.deployment import resolve_local_deployment, resolve_node_deployment, store_deployment
 from expunge.errors import InvalidInputError
-from expunge.storage.archive.search import create_archive_record
+from expunge.storage.archive.records import create_archive_record
 
 
 def resolve_local_settings(directory, cluster_keys):
@@ -41,7 +41,7 @@ def test_up_uses_the_configured_location_or_the_state_directory(tmp_path, monkey
 def test_unusable_location_is_refused(tmp_path, monkeypatch, cluster_keys, expected_message):
     monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "expunge.toml"))
     with pytest.raises(InvalidInputError, match=expected_message):
-        check_archive_location(resolve_local_settings(tmp_path, cluster_keys), is_new_directory=True)
+        check_archive_location(resolve_local_settings(tmp_path, cluster_keys))
 
 
 def test_node_must_set_the_location(tmp_path):

@@ -48,7 +48,7 @@ def test_new_directory_founds_no_cluster_until_its_restore_has_finished(start_cl
         if path.name != "secrets.json":
             shutil.rmtree(path) if path.is_dir() else path.unlink()
     get_archive_directory(cluster).mkdir()
-    arguments = ["restore", "--backup", tmp_path / "backup", "--allow-lost-ledger", "--skip-archive-check"]
+    arguments = ["restore", "--backup", tmp_path / "backup", "--allow-lost-ledger", "--replace", "--skip-archive-check"]
     arguments += ["--nodes", 1]
     arguments += ["--data-directory", cluster.data_directory, "--base-port", cluster.base_port]
 
@@ -71,7 +71,15 @@ def test_new_directory_founds_no_cluster_until_its_restore_has_finished(start_cl
 
 def test_restore_on_a_new_machine_is_repeated_with_the_specification_of_the_backup(tmp_path):
     names, config_path = ["a"], tmp_path / "cluster.toml"
-    arguments = ["restore", "--config", config_path, "--data-directory", tmp_path / "a", "--allow-lost-ledger"]
+    arguments = [
+        "restore",
+        "--config",
+        config_path,
+        "--data-directory",
+        tmp_path / "a",
+        "--allow-lost-ledger",
+        "--replace",
+    ]
     with contextlib.ExitStack() as resources:
         write_cluster_config(tmp_path, names, resources)
         get_json_output("init-secrets", "--output", tmp_path / "secrets.json")

@@ -18,7 +18,6 @@ from expunge.cluster.quorum_synchronizer import (
 )
 from expunge.config import PORTS_PER_NODE, BucketPrefix, ClusterConfig, Config, NodeConfig, Quorum, load_config
 from expunge.errors import DiskFullError, ForbiddenError, InvalidInputError
-from expunge.storage.archive.ownership import is_archive_owner
 from expunge.storage.bucket.owners import is_prefix_owner
 from expunge.storage.owner import create_hosts_location
 from expunge.storage.quorum_view import QUORUM_KEY, JoinRestoredCluster
@@ -88,7 +87,6 @@ async def test_moved_copy_takes_nothing_from_its_original(tmp_path, name):
     # Only the generation that --moved raises confers the ownership, and not the addresses.
     recorded = create_hosts_location(original.quorum, ()).owner
     location = create_hosts_location(Quorum(original.quorum.generation, moved_quorum.members), ())
-    assert not is_archive_owner(location, recorded)
     assert not is_prefix_owner(BucketPrefix("prefix", recorded.locations), location, recorded)
     with pytest.raises(ForbiddenError):
         await original.receive_quorum(moved_quorum)
@@ -103,12 +101,11 @@ async def test_one_of_two_nodes_moves_only_with_the_flag(tmp_path, name):
     assert start_synchronizer(tmp_path, name, "b", node_names="ab").quorum == quorum
 
 
-async def test_cluster_that_moves_as_a_whole_keeps_its_archive_and_prefix(tmp_path):
+async def test_cluster_that_moves_as_a_whole_keeps_its_prefix(tmp_path):
     recorded = create_hosts_location(start_synchronizer(tmp_path, "a").quorum, ()).owner
     quorum = start_synchronizer(tmp_path, "a", "abcd", is_moved=True).quorum
     assert [node.host for node in quorum.members] == ["127.0.1.1", "127.0.1.2", "127.0.1.3"]
     location = create_hosts_location(quorum, ())
-    assert is_archive_owner(location, recorded)
     assert is_prefix_owner(BucketPrefix("prefix", recorded.locations), location, recorded)
     for is_moved in (True, False):
         assert start_synchronizer(tmp_path, "a", "abcd", is_moved=is_moved).quorum == quorum

@@ -221,7 +221,15 @@ def test_restore_of_a_lost_cluster_needs_the_archive_that_the_backup_names(start
     new_directory.mkdir()
     shutil.copy(cluster.data_directory / "secrets.json", new_directory)
     # The documented command has no --config, so only the backup says where the archive is.
-    arguments = ["restore", "--backup", tmp_path / "backup", "--allow-lost-ledger", "--base-port", cluster.base_port]
+    arguments = [
+        "restore",
+        "--backup",
+        tmp_path / "backup",
+        "--allow-lost-ledger",
+        "--replace",
+        "--base-port",
+        cluster.base_port,
+    ]
     (tmp_path / "archive").rename(tmp_path / "unmounted")
     for directory in (cluster.data_directory, new_directory):
         result = get_json_output(*arguments, "--nodes", 1, "--data-directory", directory, expected_status=1)
@@ -238,7 +246,7 @@ def test_restore_reports_lost_ingests_after_an_interrupted_attempt(start_cluster
     cluster = lose_cluster_after_erasure(start_cluster, tmp_path)
     arguments = ["restore", "--backup", tmp_path / "backup", "--data-directory", cluster.data_directory]
     command = [sys.executable, "-c", CRASHING_COMMAND, "expunge.storage.metadata.commit_log:CommitLog.replace_state"]
-    assert subprocess.run([*command, *arguments, "--allow-lost-ledger"]).returncode == 9
+    assert subprocess.run([*command, *arguments, "--allow-lost-ledger", "--replace"]).returncode == 9
     assert run_restore(cluster, tmp_path / "backup", "--allow-lost-ledger")["report"]["changes_lost_since"]
 
 

@@ -1,4 +1,4 @@
-"""I9 on real processes: restores after the loss of metadata, ledgers or disks, and a rehearsal."""
+"""I9 on real processes: restores after the loss of metadata, ledgers or disks, and a copy."""
 
 import contextlib
 import shutil
@@ -237,7 +237,7 @@ def test_locked_metadata_is_not_replaced_and_corrupt_metadata_is_renamed(start_c
     assert list(cluster.data_directory.glob("metadata.replaced-*/metadata.sqlite3"))
 
 
-def test_rehearsal_beside_the_running_cluster_leaves_it_unchanged(start_cluster, tmp_path):
+def test_copy_beside_the_running_cluster_leaves_it_unchanged(start_cluster, tmp_path):
     with contextlib.ExitStack() as resources:
         archive_setting = f'[cluster]\nledger_archive = "{tmp_path / "archive"}"\n'
         settings = f"{archive_setting}etcd_endpoints = [{start_etcd(tmp_path / 'etcd', resources)!r}]\n"
@@ -249,21 +249,21 @@ def test_rehearsal_beside_the_running_cluster_leaves_it_unchanged(start_cluster,
         client.erase(["u0"], wait="purged")
         version = client.wait_until_settled(WAIT_SECONDS).version
 
-        rehearsal = TemporaryCluster(tmp_path / "rehearsal", archive_setting, node_count=1)
-        resources.callback(rehearsal.close)
-        flags = ["--allow-lost-ledger", "--nodes", 1, "--base-port", rehearsal.base_port]
-        assert "secrets.json" in run_restore(rehearsal, tmp_path / "backup", *flags, expected_status=1)["error"]
-        rehearsal.data_directory.mkdir()
-        shutil.copy(cluster.data_directory / "secrets.json", rehearsal.data_directory)
+        copy = TemporaryCluster(tmp_path / "copy", archive_setting, node_count=1)
+        resources.callback(copy.close)
+        flags = ["--allow-lost-ledger", "--copy", "--nodes", 1, "--base-port", copy.base_port]
+        assert "secrets.json" in run_restore(copy, tmp_path / "backup", *flags, expected_status=1)["error"]
+        copy.data_directory.mkdir()
+        shutil.copy(cluster.data_directory / "secrets.json", copy.data_directory)
         original_config = ["--config", cluster.data_directory / "config.toml"]
-        error = run_restore(rehearsal, tmp_path / "backup", *flags, *original_config, expected_status=1)["error"]
+        error = run_restore(copy, tmp_path / "backup", *flags, *original_config, expected_status=1)["error"]
         assert "another etcd_prefix" in error
-        (tmp_path / "rehearsal.toml").write_text(archive_setting)
-        run_restore(rehearsal, tmp_path / "backup", *flags, "--config", tmp_path / "rehearsal.toml")
-        rehearsal.start()
-        with rehearsal.create_client() as rehearsal_client:
-            rehearsal_client.erase(["u1"], wait="purged")
-            check_cluster(rehearsal_client, RECORDS, ["u0", "u1"])
+        (tmp_path / "copy.toml").write_text(archive_setting)
+        run_restore(copy, tmp_path / "backup", *flags, "--config", tmp_path / "copy.toml")
+        copy.start()
+        with copy.create_client() as copy_client:
+            copy_client.erase(["u1"], wait="purged")
+            check_cluster(copy_client, RECORDS, ["u0", "u1"])
         assert client.get_status().version == version
         check_cluster(client, RECORDS, ["u0"])
 

@@ -6,16 +6,19 @@ from expunge.config import NodeConfig
 from expunge.control.nodes.membership import MemberRecord
 from expunge.control.status.summary import _describe_previous_directory
 from expunge.errors import InvalidInputError
-from expunge.storage.archive.ownership import is_archive_owner
-from expunge.storage.owner import create_hosts_location
+from expunge.identity.claims import Claim, Incarnation, Location, judge_claim
 from tests.cluster.test_quorum_synchronizer import start_synchronizer
 
 
+def create_claim(quorum):
+    return Claim("primary", Incarnation(1), Location(tuple(map(str, quorum.members)), quorum.generation))
+
+
 async def test_edited_address_without_moved_flag_does_not_own_the_archive(tmp_path):
-    recorded = create_hosts_location(start_synchronizer(tmp_path, "a", node_names="ab").quorum, ()).owner
+    recorded = create_claim(start_synchronizer(tmp_path, "a", node_names="ab").quorum)
     with suppress(InvalidInputError):  # A refused start also protects the original.
         quorum = start_synchronizer(tmp_path, "a", "b", node_names="ab").quorum
-        assert not is_archive_owner(create_hosts_location(quorum, ()), recorded)
+        assert not judge_claim(create_claim(quorum), recorded).permits_writes
 
 
 def test_status_does_not_advise_unconditional_deletion_of_a_previous_directory():

@@ -47,7 +47,7 @@ def check_purge_waits_for_disk(cluster, hidden_directory, user_id):
 
 def test_purge_waits_for_a_restored_disk_that_is_absent_at_the_first_start(cluster, tmp_path):
     move_disk(cluster.data_directory, tmp_path / "lost")
-    run_restore(cluster, tmp_path / "backup", "--allow-lost-ledger")
+    run_restore(cluster, tmp_path / "backup", "--allow-lost-ledger", "--replace")
     shutil.copytree(cluster.data_directory / "node-0", tmp_path / "disk")
     # The only node needs its ledger to lead, so the substitute disk is a copy with another id.
     (cluster.data_directory / "node-0" / "disk_id").write_text("substitute")

@@ -2,7 +2,7 @@
 
 import json
 import tarfile
-from contextlib import suppress
+from contextlib import closing, suppress
 from pathlib import Path
 
 import pytest
@@ -49,12 +49,15 @@ def test_stored_receipt_that_names_ensembles_verifies(tmp_path, format_version, 
 def test_stored_cluster_serves_remembers_and_erases(tmp_path, format_version, is_restored):
     expected = extract_fixture(format_version, tmp_path)
     cluster = TemporaryCluster(tmp_path / "data", create_config().removeprefix(MODEL_TABLE), node_count=1)
+    # A first start moves the stored cluster to this test's path and ports.
+    cluster.start("--moved")
     if is_restored:
-        # A first start moves the stored cluster to this test's ports.
-        cluster.start()
+        with cluster.create_client() as client:
+            client.get_status()
         cluster.stop()
         get_json_output("restore", "--data-directory", cluster.data_directory, "--backup", tmp_path / "backup")
-    with cluster, cluster.create_client() as client:
+        cluster.start()
+    with closing(cluster), cluster.create_client() as client:
         assert get_settled_digests(client) == expected["digests"]
         assert client.predict(TEXTS).scores == expected["scores"]
         if format_version >= 2:

@@ -4,10 +4,8 @@ import pytest
 from msgspec.structs import replace
 
 from expunge.config import BucketPrefix, NodeConfig, Quorum
-from expunge.storage.archive.ownership import is_archive_owner
 from expunge.storage.bucket.owners import is_prefix_owner
-from expunge.storage.owner import create_directory_location, create_hosts_location
-from expunge.storage.quorum_view import QUORUM_FILE_NAME
+from expunge.storage.owner import create_hosts_location
 
 PREFIX = BucketPrefix("name", ())
 
@@ -38,24 +36,12 @@ def test_ownership_survives_a_gradual_change_of_hosts(recorded_hosts, hosts, exp
 
 def test_later_quorum_owns_an_outdated_record_and_an_earlier_one_is_a_copy():
     earlier, later = create_location("abc", generation=1), create_location("def", generation=19)
-    assert is_prefix_owner(PREFIX, later, earlier.owner) and is_archive_owner(later, earlier.owner)
-    assert not is_prefix_owner(PREFIX, earlier, later.owner) and not is_archive_owner(earlier, later.owner)
+    assert is_prefix_owner(PREFIX, later, earlier.owner)
+    assert not is_prefix_owner(PREFIX, earlier, later.owner)
     assert not is_prefix_owner(PREFIX, later, replace(earlier.owner, adoption_id="other"))
 
 
 def test_cluster_on_other_ports_of_the_same_hosts_is_another_owner():
     original, other = create_location("abc", generation=1), create_location("abc", 9700, generation=1)
-    assert not is_prefix_owner(PREFIX, other, original.owner) and not is_archive_owner(other, original.owner)
+    assert not is_prefix_owner(PREFIX, other, original.owner)
     assert other.owner.compute_id() != original.owner.compute_id()
-
-
-def test_directory_is_identified_by_its_resolved_path(tmp_path):
-    (tmp_path / "data").mkdir()
-    (tmp_path / "data" / QUORUM_FILE_NAME).touch()
-    (tmp_path / "link").symlink_to(tmp_path / "data")
-    owner = create_directory_location(tmp_path / "data").owner
-    assert is_archive_owner(create_directory_location(tmp_path / "link"), owner)
-    assert not is_archive_owner(create_directory_location(tmp_path / "copy"), owner)
-    (tmp_path / "data").rename(tmp_path / "moved")
-    assert is_archive_owner(create_directory_location(tmp_path / "moved"), owner)
-    assert not is_archive_owner(create_directory_location(tmp_path / "moved"), replace(owner, host_name="other"))

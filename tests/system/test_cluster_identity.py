@@ -3,7 +3,7 @@
 import json
 import shutil
 import subprocess
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, closing, suppress
 
 import pytest
 from msgspec.structs import replace
@@ -13,7 +13,7 @@ from expunge.cluster.credentials import generate_secrets, write_secrets
 from expunge.cluster.deployment import resolve_local_deployment
 from expunge.cluster.ports import reserve_ports
 from expunge.cluster.process_group import ProcessGroup
-from expunge.cluster.temporary import EXPUNGE_COMMAND, TEMPORARY_ARCHIVE_NAME
+from expunge.cluster.temporary import EXPUNGE_COMMAND, TEMPORARY_ARCHIVE_NAME, TemporaryCluster
 from expunge.config import BucketPrefix, S3Config
 from expunge.errors import ExpungeError, InvariantError, UnavailableError
 from expunge.protocol import GetLedgerHead
@@ -32,6 +32,7 @@ from tests.system.test_ledger_archive_recovery import (
     ingest_records,
     list_problem_codes,
     purge_user,
+    restore_and_start,
 )
 from tests.system.test_s3 import find_objects
 
@@ -118,6 +119,13 @@ def count_suppressed_records(cluster, user_id):
         return client.ingest([create_canary(user_id)]).suppressed
 
 
+def list_client_problems(client):
+    try:
+        return [problem.code for problem in client.get_status().problems]
+    except ExpungeError as error:
+        return [error.code]
+
+
 def list_prefixes(garage, text):
     return {key.partition("/")[0] for key in find_objects(garage, text.encode())}
 
@@ -128,9 +136,10 @@ def test_empty_disks_find_the_archive_after_two_replacements(nodes):
     purge_user_without_records(nodes, "u1")
     nodes.wipe_nodes("cde")
     # One shared address is too little to take the archive, and too much to ignore it.
-    nodes.launch_nodes("c", "abc")
-    assert nodes.supervisors["c"].wait(WAIT_SECONDS) == 1
-    assert "list them all in `nodes`" in nodes.read_log("c")
+    nodes.start_nodes("abc", "abc")
+    with nodes.create_client(timeout_seconds=2) as client:
+        wait_until(lambda: "identity_conflict" in list_client_problems(client))
+    nodes.wipe_nodes("abc")
     nodes.start_nodes("cde", "cde")
     assert count_suppressed_records(nodes, "u1") == 1
 
@@ -151,10 +160,17 @@ def test_snapshot_from_before_a_move_to_other_addresses_gets_the_later_erasures(
     replace_directory(tmp_path / "c", tmp_path / "snapshot")
     nodes.ports["c"] = old_port
     nodes.start_nodes("c", "c")
+    with nodes.create_client(timeout_seconds=2) as client:
+        wait_until(lambda: "cluster_replaced" in list_client_problems(client))
+    nodes.stop_nodes("c")
+    nodes.start_nodes("c", "c", "--restore")
+    nodes.run_command("restore", "--config", tmp_path / "c.toml", "--from-disks", "--replace")
+    nodes.stop_nodes("c")
+    nodes.start_nodes("c", "c")
     assert count_suppressed_records(nodes, "u1") == 1
 
 
-def test_rehearsal_on_two_replaced_machines_gets_its_own_prefix_and_archive(nodes, garage, tmp_path):
+def test_copy_on_two_replaced_machines_gets_its_own_prefix_and_archive(nodes, garage, tmp_path):
     nodes.cluster_keys += garage.format_config().removeprefix("[cluster]\n")
     record = create_canary("u1") | {"text": "originalrecord"}
     nodes.start_nodes("abc", "abc")
@@ -166,10 +182,11 @@ def test_rehearsal_on_two_replaced_machines_gets_its_own_prefix_and_archive(node
     (original_prefix,) = list_prefixes(garage, record["text"])
     nodes.stop_nodes("cde")
 
-    nodes.client_name = "x"
+    nodes.client_name, cluster_keys = "x", nodes.cluster_keys
+    nodes.cluster_keys = f'id = "test"\n{cluster_keys}'
     nodes.start_nodes("abx", "abx", "--restore")
     nodes.run_command(
-        "restore", "--config", tmp_path / "x.toml", "--backup", tmp_path / "backup", "--allow-lost-ledger"
+        "restore", "--config", tmp_path / "x.toml", "--backup", tmp_path / "backup", "--allow-lost-ledger", "--copy"
     )
     nodes.stop_nodes("abx")
     nodes.start_nodes("abx", "abx")
@@ -179,7 +196,7 @@ def test_rehearsal_on_two_replaced_machines_gets_its_own_prefix_and_archive(node
     wait_until(lambda: list_prefixes(garage, record["text"]) <= {original_prefix})
     nodes.stop_nodes("abx")
 
-    nodes.client_name = "c"
+    nodes.client_name, nodes.cluster_keys = "c", cluster_keys
     nodes.start_nodes("cde", "cde")
     assert list_prefixes(garage, record["text"]) == {original_prefix}
     assert count_suppressed_records(nodes, "u1") == 0
@@ -220,7 +237,7 @@ def test_new_node_with_another_archive_or_object_store_is_refused(nodes, garage)
         wait_until(lambda: len(client.get_status().nodes) == 4)
 
 
-def test_adoption_of_a_prefix_transfers_the_archive(nodes, garage, tmp_path):
+def test_replacement_with_an_adopted_prefix_has_the_archive(nodes, garage, tmp_path):
     nodes.cluster_keys += garage.format_config().removeprefix("[cluster]\n")
     nodes.start_nodes("c", "c")
     purge_user_without_records(nodes, "u1")
@@ -230,16 +247,15 @@ def test_adoption_of_a_prefix_transfers_the_archive(nodes, garage, tmp_path):
     nodes.start_nodes("x", "x", "--restore")
     nodes.wipe_nodes("x")
     arguments = ["adopt-prefix", prefix_name, "--config", tmp_path / "x.toml", "--data-directory", tmp_path / "x"]
-    (tmp_path / "archive").rename(tmp_path / "unmounted")
-    refusal = run_expunge(*arguments)
-    (tmp_path / "unmounted").rename(tmp_path / "archive")
     get_json_output(*arguments)
     nodes.start_nodes("x", "x", "--restore")
-    nodes.run_command("restore", "--config", tmp_path / "x.toml", "--from-disks", "--allow-lost-ledger")
+    arguments = ["restore", "--config", tmp_path / "x.toml", "--from-disks", "--allow-lost-ledger"]
+    refusal = run_expunge(*arguments, "--data-directory", tmp_path / "x")
+    nodes.run_command(*arguments, "--replace")
     nodes.stop_nodes("x")
     nodes.start_nodes("x", "x")
     assert count_suppressed_records(nodes, "u1") == 1
-    assert refusal.returncode == 1 and "--skip-archive-check" in refusal.stderr
+    assert refusal.returncode == 1 and "--replace" in refusal.stderr
 
 
 def test_archive_without_id_rules_stops_a_cluster_that_has_stored_the_defaults(nodes, tmp_path):
@@ -272,7 +288,10 @@ def test_copy_on_other_ports_leaves_the_running_original_alone(start_cluster, tm
     shutil.copytree(cluster.data_directory, tmp_path / "cluster-1")
     cluster.start()
     expected_quorum = (cluster.data_directory / "quorum.json").read_text()
-    purge_user(start_cluster(cluster.config_text, node_count=1), "u1")
+    with ExitStack() as resources:
+        arguments = ["--data-directory", tmp_path / "cluster-1", "--base-port", reserve_ports(1, resources)]
+        get_json_output("restore", "--from-disks", "--copy", *arguments)
+    purge_user_without_records(start_cluster(cluster.config_text, node_count=1), "u1")
     assert (cluster.data_directory / "quorum.json").read_text() == expected_quorum
     purge_user(cluster, "u0")
     check_erased_users(cluster, ["u0"])
@@ -285,12 +304,14 @@ def test_rollback_to_before_a_move_of_the_directory_keeps_the_later_erasures(sta
     cluster.stop()
     shutil.copytree(cluster.data_directory, tmp_path / "snapshot")
     cluster.data_directory.rename(tmp_path / "cluster-1")
-    moved_cluster = start_cluster(cluster.config_text, node_count=1)
-    _, version = purge_user(moved_cluster, "u1")
-    moved_cluster.stop()
+    with closing(TemporaryCluster(tmp_path / "cluster-1", cluster.config_text, node_count=1)) as moved_cluster:
+        moved_cluster.start("--moved")
+        _, version = purge_user(moved_cluster, "u1")
     shutil.rmtree(moved_cluster.data_directory)
     shutil.copytree(tmp_path / "snapshot", cluster.data_directory)
-    cluster.start()
+    with pytest.raises(ExpungeError, match="--replace"):
+        cluster.start()
+    restore_and_start(cluster, "--replace")
     check_erased_users(cluster, ["u0", "u1"], version)
 
 
@@ -304,17 +325,19 @@ def test_snapshot_at_another_path_waits_for_its_default_archive(start_cluster, t
     purge_user_without_records(cluster, "u1")
     cluster.stop()
     cluster.data_directory.rename(tmp_path / "unmounted")
-    snapshot = start_cluster(cluster.config_text, node_count=1)
+    with closing(TemporaryCluster(tmp_path / "cluster-1", cluster.config_text, node_count=1)) as snapshot:
+        snapshot.start("--moved")
 
-    def find_startup_outcome():
-        codes = list_problem_codes(snapshot)
-        return "refused" if "archive_unreadable" in codes else None if codes else "healthy"
+        def find_startup_outcome():
+            codes = list_problem_codes(snapshot)
+            return "refused" if "archive_unreadable" in codes else None if codes else "healthy"
 
-    assert wait_until(find_startup_outcome) == "refused"
-    snapshot.stop()
-    replace_directory(snapshot.data_directory / TEMPORARY_ARCHIVE_NAME, tmp_path / "unmounted" / TEMPORARY_ARCHIVE_NAME)
-    snapshot.start()
-    assert count_suppressed_records(snapshot, "u1") == 1
+        assert wait_until(find_startup_outcome) == "refused"
+        snapshot.stop()
+        archive_directory = tmp_path / "unmounted" / TEMPORARY_ARCHIVE_NAME
+        replace_directory(snapshot.data_directory / TEMPORARY_ARCHIVE_NAME, archive_directory)
+        snapshot.start("--moved")
+        assert count_suppressed_records(snapshot, "u1") == 1
 
 
 def test_cluster_with_empty_disks_takes_the_shard_layout_from_the_archive(start_cluster, tmp_path):

@@ -1,7 +1,6 @@
 """Rollbacks of every disk, and of the ledger alone, on real processes."""
 
 import contextlib
-import re
 import shutil
 import signal
 import subprocess
@@ -74,20 +73,14 @@ def list_problem_codes(cluster):
             return [error.code]
 
 
-def list_refused_archive_ids(result):
-    """Return the ids of the ledger archives for which the restore with `result` has required a decision."""
-    assert result.returncode == 1 and "--include-archive" in result.stderr
-    return set(re.findall(r"[0-9a-f]{16}-\d+", result.stderr))
-
-
 def wait_for_refusal(cluster, expected_code):
     wait_until(lambda: expected_code in list_problem_codes(cluster))
     for url in cluster.read_description().predictor_urls:
         wait_until(lambda url=url: send_request(url, "GET", "/health/ready", None).status == 503)
 
 
-def restore_and_start(cluster):
-    get_json_output("restore", "--data-directory", cluster.data_directory, "--from-disks")
+def restore_and_start(cluster, *flags):
+    get_json_output("restore", "--data-directory", cluster.data_directory, "--from-disks", *flags)
     cluster.start()
     # A restore from the disks keeps no model, so predictions are refused until the first shard is retrained.
     with cluster.create_client() as client:
@@ -133,7 +126,12 @@ def test_rolled_back_directory_recovers_by_itself_and_a_copy_only_reads_the_arch
 
     (original_archive,) = (path.parent for path in archive_directory.glob("*/*/watermarks"))
     original_entries = read_files(original_archive, "*_entries_*/*")
+    arguments = ["--data-directory", snapshot_directory, "--config", cluster.data_directory / "config.toml"]
+    cluster.stop()  # The restore uses its ports.
+    get_json_output("restore", "--from-disks", "--copy", *arguments)
     copy = start_cluster(cluster.config_text)
+    with copy.create_client() as client:
+        wait_until(lambda: client.get_status().voting_shards)
     assert copy.data_directory == snapshot_directory
     purge_user(copy, "u2")
     check_erased_users(copy, ["u0", "u1", "u2"], version)
@@ -153,21 +151,14 @@ def test_backup_from_before_the_archive_gets_the_erasures_of_the_original_in_a_n
     purge_user(cluster, "u0")
     base_port = cluster.read_description().gateway_urls[0].rpartition(":")[2]
     cluster.stop()
-    (original_id,) = (path.name for path in (tmp_path / "archive").glob("*/owners/[!.]*"))
     # The second copy also finds the archive of the first, whose erasure it must not apply.
     for copy_index in (1, 2):
         (data_directory := tmp_path / f"cluster-{copy_index}").mkdir()
         shutil.copy(cluster.data_directory / "secrets.json", data_directory)
         arguments = ["restore", "--backup", tmp_path / "backup", "--allow-lost-ledger", "--nodes", "1"]
         arguments += ["--config", tmp_path / "copy.toml", "--data-directory", data_directory, "--base-port", base_port]
-        copy_ids = {path.name for path in (tmp_path / "archive").glob("*/owners/[!.]*")} - {original_id}
-        assert len(copy_ids) == copy_index - 1
-        # No erasure is left out or applied without a decision about its archive.
-        assert list_refused_archive_ids(run_expunge(*arguments)) == {original_id, *copy_ids}
-        arguments += ["--include-archive", original_id]
-        if copy_ids:
-            assert list_refused_archive_ids(run_expunge(*arguments)) == copy_ids
-        get_json_output(*arguments, *(f"--ignore-archive={archive_id}" for archive_id in copy_ids))
+        assert "--copy" in run_expunge(*arguments).stderr
+        get_json_output(*arguments, "--copy")
         copy = start_cluster(cluster.config_text, node_count=1)
         assert copy.data_directory == data_directory
         purge_user(copy, f"u{copy_index}")

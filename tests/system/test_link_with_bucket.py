@@ -28,9 +28,9 @@ def test_empty_directory_that_takes_the_archive_takes_the_bucket_prefix(tmp_path
         shutil.rmtree(old_target)
         link_path.unlink()
         link_path.symlink_to(new_target)
-        with pytest.raises(ExpungeError, match="adopt-prefix"):
+        with pytest.raises(ExpungeError, match="--moved"):
             cluster.start()
-        cluster.start("--skip-archive-check")
+        cluster.start("--moved")
         cluster.stop()
         get_json_output("adopt-prefix", owner_key.rpartition("/")[2], "--data-directory", link_path)
         assert [key for key in mock_s3.objects.copy() if "-owners/" in key] == [owner_key]

@@ -21,7 +21,9 @@ def test_restore_succeeds_after_two_of_three_members_are_replaced_at_new_address
         nodes.launch_nodes("cde", "cde", "--restore")
         # The survivor does not finish its start. The command waits for the ledger and the metadata store.
         wait_until(lambda: all(list((tmp_path / name).glob("*/logs/store.log")) for name in "de"))
-        result = run_expunge("restore", "--config", tmp_path / "c.toml", "--from-disks", "--allow-lost-ledger")
+        result = run_expunge(
+            "restore", "--config", tmp_path / "c.toml", "--from-disks", "--allow-lost-ledger", "--replace"
+        )
         assert result.returncode == 0, result.stderr
         nodes.stop_nodes("cde")
         nodes.start_nodes("cde", "cde")

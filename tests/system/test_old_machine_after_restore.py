@@ -24,7 +24,7 @@ def nodes(tmp_path):
         nodes.stop_nodes("abc")
         nodes.client_name, nodes.ports["f"] = "d", reserve_ports(1, resources)
         nodes.start_nodes("defx", "defx", "--restore")
-        flags = ["--backup", tmp_path / "backup", "--allow-lost-ledger"]
+        flags = ["--backup", tmp_path / "backup", "--allow-lost-ledger", "--replace"]
         run_expunge("restore", "--config", tmp_path / "d.toml", *flags).check_returncode()
         nodes.stop_nodes("defx")
         nodes.start_nodes("defx", "defx")

@@ -40,7 +40,15 @@ def nodes(tmp_path, garage):
 
 def list_restore_arguments(nodes):
     directory = nodes.directory
-    return ["restore", "--config", directory / "c.toml", "--backup", directory / "backup", "--allow-lost-ledger"]
+    return [
+        "restore",
+        "--config",
+        directory / "c.toml",
+        "--backup",
+        directory / "backup",
+        "--allow-lost-ledger",
+        "--replace",
+    ]
 
 
 def test_replacements_join_the_prefix_of_the_survivor(nodes):

@@ -44,7 +44,15 @@ def back_up_and_lose_majority(nodes):
         client.ingest([create_canary("late")])
     nodes.stop_nodes("abc")
     nodes.wipe_nodes("ab")
-    return ["restore", "--config", directory / "d.toml", "--backup", directory / "backup", "--allow-lost-ledger"]
+    return [
+        "restore",
+        "--config",
+        directory / "d.toml",
+        "--backup",
+        directory / "backup",
+        "--allow-lost-ledger",
+        "--replace",
+    ]
 
 
 def test_restore_keeps_the_records_of_a_survivor_that_starts_after_the_command(garage, nodes):

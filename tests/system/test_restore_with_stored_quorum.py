@@ -45,5 +45,7 @@ def test_second_restore_onto_empty_disks_keeps_the_configured_members(tmp_path, 
         nodes.stop_nodes("abc")
         restore_and_start(nodes, "abc", "--from-disks")
         nodes.wipe_nodes("abc")
-        restore_and_start(nodes, "cde", "--backup", tmp_path / "backup", "--allow-lost-ledger", crash_point=crash_point)
+        restore_and_start(
+            nodes, "cde", "--backup", tmp_path / "backup", "--allow-lost-ledger", "--replace", crash_point=crash_point
+        )
         assert [node.name for node in read_quorum(nodes).members] == ["c", "d", "e"]

@@ -2,6 +2,7 @@
 
 import shutil
 import signal
+from contextlib import closing
 
 import obstore
 import pytest
@@ -57,7 +58,7 @@ def test_erased_records_leave_the_bucket_and_stay_out_after_a_restore(start_clus
         assert all(client.audit_shard(index).is_match for index in range(len(expected_digests)))
 
 
-def test_copy_and_rehearsed_restore_leave_the_original_objects(start_cluster, garage, tmp_path):
+def test_raw_copy_and_restored_copy_leave_the_original_objects(start_cluster, garage, tmp_path):
     cluster = start_cluster(create_config(extra=garage.format_config()), node_count=1)
     with cluster.create_client() as client:
         client.ingest(create_records())
@@ -66,18 +67,18 @@ def test_copy_and_rehearsed_restore_leave_the_original_objects(start_cluster, ga
     cluster.stop()
     segment_keys = {key for key in garage.read_objects() if "segment" in key}
     shutil.copytree(cluster.data_directory, tmp_path / "copy")
-    with pytest.raises(ExpungeError, match="adopt-prefix"), TemporaryCluster(tmp_path / "copy", cluster.config_text, 1):
+    with pytest.raises(ExpungeError, match="--moved"), TemporaryCluster(tmp_path / "copy", cluster.config_text, 1):
         pass
 
     cluster.start()
-    (tmp_path / "rehearsal").mkdir()
-    shutil.copy(cluster.data_directory / "secrets.json", tmp_path / "rehearsal")
-    with TemporaryCluster(tmp_path / "rehearsal", cluster.config_text, 1) as rehearsal:
-        rehearsal.stop()
-        arguments = ["--data-directory", rehearsal.data_directory, "--backup", tmp_path / "backup"]
-        get_json_output("restore", *arguments, "--allow-lost-ledger")
-        rehearsal.start()
-        with rehearsal.create_client() as client:
+    (tmp_path / "restored").mkdir()
+    shutil.copy(cluster.data_directory / "secrets.json", tmp_path / "restored")
+    with closing(TemporaryCluster(tmp_path / "restored", cluster.config_text, 1)) as copy:
+        arguments = ["--data-directory", copy.data_directory, "--backup", tmp_path / "backup"]
+        arguments += ["--config", cluster.data_directory / "config.toml", "--base-port", copy.base_port]
+        get_json_output("restore", *arguments, "--nodes", 1, "--copy", "--allow-lost-ledger")
+        copy.start()
+        with copy.create_client() as client:
             assert get_settled_digests(client) == expected_digests
             client.erase(["u0"]).wait_until("purged", WAIT_SECONDS)
     assert segment_keys and segment_keys <= garage.read_objects().keys()

@@ -1,82 +1,34 @@
 """Starts at which a cluster mistakes an archive or a disk for another one."""
 
-import json
 import shutil
 
+import pytest
 from msgspec.structs import replace
 
 from expunge.cluster.temporary import TemporaryCluster
 from expunge.errors import ExpungeError
-from tests.support.commands import get_json_output
-from tests.support.disks import find_canary, replace_directory
+from tests.support.disks import find_canary
 from tests.support.garage import format_s3_config
 from tests.support.system import create_config
 from tests.support.waiting import wait_until
 from tests.system.test_cluster_identity import count_suppressed_records
-from tests.system.test_copy_isolation import get_startup_problems
 from tests.system.test_ledger_archive_checks import purge_user_without_records
 from tests.system.test_ledger_archive_recovery import (
     create_archive_config,
     ingest_records,
     list_problem_codes,
-    take_snapshot,
 )
 
 
-def write_owner_host_name(owner_path, host_name):
-    """Make the last start of an archive's cluster that of another machine, and return the previous name."""
-    owner = json.loads(owner_path.read_text())
-    owner_path.write_text(json.dumps(owner | {"host_name": host_name}))
-    return owner["host_name"]
+def get_startup_problems(cluster):
+    """Return the codes with which the started `cluster` refuses to lead, or an empty set once it has a leader."""
+    refusal_codes = {"archive_unreadable", "archive_forked"}
 
+    def read_outcome():
+        codes = set(list_problem_codes(cluster))
+        return None if codes & {"no_leader", "unavailable"} and not codes & refusal_codes else [codes & refusal_codes]
 
-def test_new_host_name_applies_no_erasure_of_a_rehearsal_at_the_same_path(start_cluster, tmp_path):
-    cluster = start_cluster(create_archive_config(tmp_path / "archive"), node_count=1)
-    directory, production_volume = cluster.data_directory, tmp_path / "production"
-    purge_user_without_records(cluster, "u0")
-    get_json_output("backup", "--output", tmp_path / "backup", "--data-directory", directory)
-    cluster.stop()
-    (production_owner_path,) = tmp_path.glob("archive/*/owners/[!.]*")
-    host_name = write_owner_host_name(production_owner_path, "production-1")
-
-    directory.rename(production_volume)
-    directory.mkdir()
-    shutil.copy(production_volume / "secrets.json", directory)
-    get_json_output(
-        *("restore", "--backup", tmp_path / "backup", "--allow-lost-ledger", "--nodes", "1"),
-        *("--data-directory", directory, "--config", production_volume / "config.toml"),
-        *("--base-port", str(cluster.base_port)),
-    )
-    cluster.start()
-    purge_user_without_records(cluster, "u1")
-    cluster.stop()
-    (rehearsal_owner_path,) = set(tmp_path.glob("archive/*/owners/[!.]*")) - {production_owner_path}
-    write_owner_host_name(rehearsal_owner_path, "rehearsal")
-    shutil.rmtree(directory)
-
-    production_volume.rename(directory)
-    write_owner_host_name(production_owner_path, host_name)
-    cluster.start()
-    wait_until(lambda: list(tmp_path.glob(f"archive/*/{production_owner_path.name}/forks/[!.]*")))
-    cluster.stop()
-    write_owner_host_name(production_owner_path, "production-1")
-    cluster.start()
-    assert count_suppressed_records(cluster, "u1") == 0
-
-
-def test_snapshot_recovers_from_an_archive_whose_owner_has_no_host_name(start_cluster, tmp_path):
-    cluster = start_cluster(create_archive_config(tmp_path / "archive"), node_count=1)
-    purge_user_without_records(cluster, "u0")
-    take_snapshot(cluster, tmp_path / "snapshot")
-    purge_user_without_records(cluster, "u1")
-    cluster.stop()
-    (owner_path,) = tmp_path.glob("archive/*/owners/[!.]*")
-    # Release 0.3.0 wrote only this field.
-    owner_path.write_text(json.dumps({"locations": json.loads(owner_path.read_text())["locations"]}))
-    replace_directory(cluster.data_directory, tmp_path / "snapshot")
-    cluster.start()
-    assert get_startup_problems(cluster) == set()
-    assert count_suppressed_records(cluster, "u1") == 1
+    return wait_until(read_outcome)[0]
 
 
 def test_empty_directory_behind_a_link_keeps_the_erasures_of_an_unreadable_target(tmp_path):
@@ -92,12 +44,10 @@ def test_empty_directory_behind_a_link_keeps_the_erasures_of_an_unreadable_targe
         old_target.symlink_to(old_target)  # ELOOP stands for the EIO of a failed disk.
         link_path.unlink()
         link_path.symlink_to(new_target)
-        try:
+        with pytest.raises(ExpungeError, match="--moved"):
             cluster.start()
-        except ExpungeError as error:
-            assert "--skip-archive-check" in str(error)
-        else:
-            assert count_suppressed_records(cluster, "u1") == 1
+        cluster.start("--moved")
+        assert count_suppressed_records(cluster, "u1") == 1
 
 
 def test_purge_waits_for_an_unmounted_objects_directory(start_cluster, tmp_path):

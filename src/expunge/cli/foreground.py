@@ -8,7 +8,7 @@ from expunge.cluster.deployment import Deployment
 from expunge.cluster.kernel_cache import select_kernel_cache
 from expunge.cluster.supervisor import run_deployment
 from expunge.services.core_dumps import disable_core_dumps
-from expunge.storage.archive.search import create_archive_record, describe_location
+from expunge.storage.archive.records import create_archive_record, describe_location
 
 
 def run_in_foreground(deployment: Deployment, as_json: bool) -> None:

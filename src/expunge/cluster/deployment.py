@@ -20,6 +20,7 @@ from expunge.cluster.resource_limits import compute_default_slot_count, count_us
 from expunge.cluster.validation import check_cluster_config
 from expunge.config import (
     DEFAULT_BASE_PORT,
+    DEFAULT_CLUSTER_ID,
     FIRST_QUORUM_GENERATION,
     MIN_QUORUM_SIZE,
     PORTS_PER_NODE,
@@ -41,7 +42,9 @@ from expunge.control.quorum.changes import compute_majority_size
 from expunge.errors import InvalidInputError
 from expunge.format_versions import CLUSTER_FILE_FORMAT, QUORUM_FILE_FORMAT
 from expunge.formats import ClusterIdentity
-from expunge.storage.archive.search import NO_LOCATION
+from expunge.identity.claims import Location, RestoreMode
+from expunge.storage.archive.location import create_directory_location
+from expunge.storage.archive.records import NO_LOCATION
 from expunge.storage.quorum_view import QUORUM_FILE_NAME, QuorumFile, read_quorum_file
 
 if TYPE_CHECKING:
@@ -69,6 +72,10 @@ class StoredCluster(msgspec.Struct, frozen=True):
     config_file: str | None = None
     # False for a directory of release 0.1, whose quorum is its first three nodes.
     has_quorum_file: bool = False
+    # None before release 0.8.0.
+    cluster_id: str | None = None
+    # Where a directory of `expunge up` last started.
+    location: Location | None = None
 
 
 @dataclass(frozen=True)
@@ -82,10 +89,11 @@ class Deployment:
     is_restoring: bool = False
     trusts_disk: bool = False
     skips_archive_check: bool = False
-    # The operator states that this is no copy, and that `[cluster] nodes` has the members' new addresses.
+    # `[cluster] id`, or else the id in the data directory.
+    cluster_id: str = DEFAULT_CLUSTER_ID
+    # The operator states that the cluster has stopped at its last location, and continues at this one.
     is_moved: bool = False
-    # The path that the operator gave for `data_directory` includes a symbolic link.
-    is_behind_link: bool = False
+    restore_mode: RestoreMode | None = None
     model_error: str = ""
     # Why this machine lacks the default ensemble's model in the cluster's version. That ensemble may be deleted.
     missing_model_error: str = ""
@@ -188,6 +196,7 @@ class Deployment:
                 default_ledger_archive=default_archive,
                 skips_archive_check=self.skips_archive_check,
                 is_moved=self.is_moved,
+                cluster_id=self.cluster_id,
                 # A restore replaces the metadata, and decides by itself how many ledger nodes it needs.
                 trusts_disk=self.trusts_disk or self.is_restoring,
             )
@@ -237,6 +246,7 @@ def resolve_local_deployment(
     stored = read_stored_cluster(data_directory)
     config = stored.config if stored else Config()
     stored_nodes = config.cluster.nodes
+    config = replace(config, cluster=replace(config.cluster, id=None))  # `StoredCluster.cluster_id` has it.
     if config.cluster.ledger_archive == NO_LOCATION:  # Stored by a release before 0.8.0.
         config = replace(config, cluster=replace(config.cluster, ledger_archive=None))
     if stored and stored.config_file and not config_path:
@@ -275,8 +285,7 @@ def resolve_local_deployment(
     secrets_path = Path(config.cluster.secrets_file or data_directory / SECRETS_FILE_NAME)
     has_secrets = stored or config.cluster.secrets_file or secrets_path.exists()
     secrets = read_secrets(secrets_path) if has_secrets else generate_secrets()
-    is_behind_link = any(path.is_symlink() for path in (data_directory, *data_directory.parents))
-    deployment = Deployment(data_directory.resolve(), config, secrets, is_behind_link=is_behind_link)
+    deployment = Deployment(data_directory.resolve(), config, secrets)
     return _complete_deployment(deployment, config_path, stored)
 
 
@@ -329,6 +338,8 @@ def store_deployment(deployment: Deployment, model_version: str) -> None:
         CLUSTER_FILE_FORMAT.version, model_version, key_digest, deployment.node_name, deployment.config
     )
     current = replace(current, omitted_keys=deployment.omitted_keys, has_quorum_file=True)
+    location = None if deployment.node_name else create_directory_location(deployment.data_directory)
+    current = replace(current, cluster_id=deployment.cluster_id, location=location)
     # A directory of release 0.1 that is resumed without --config has no other copy of its keys.
     if deployment.config_file and _list_s3_sections(deployment.config):
         current = replace(current, config=_remove_s3_keys(deployment.config), config_file=deployment.config_file)
@@ -373,6 +384,9 @@ def load_cluster_config(path: Path) -> Config:
                 " with the keys of [cluster.s3]"
             )
         cluster = replace(cluster, ledger_archive=resolve_path(cluster.ledger_archive))
+    for name, section in _list_s3_sections(config).items():
+        if section.ca_file:
+            cluster = replace(cluster, **{name: replace(section, ca_file=resolve_path(section.ca_file))})
     secrets_file = resolve_path(cluster.secrets_file) if cluster.secrets_file else None
     tls, etcd_tls = resolve_tls(cluster.tls), resolve_tls(cluster.etcd_tls)
     return replace(config, cluster=replace(cluster, secrets_file=secrets_file, tls=tls, etcd_tls=etcd_tls))
@@ -419,7 +433,10 @@ def _list_fixed_values(config: Config) -> dict[str, object]:
 def _complete_deployment(deployment: Deployment, config_path: Path | None, stored: StoredCluster | None) -> Deployment:
     omitted_keys = stored.omitted_keys if stored and not config_path else list_omitted_keys(config_path)
     config_file = str(config_path.absolute()) if config_path else stored.config_file if stored else None
-    deployment = dataclasses.replace(deployment, omitted_keys=omitted_keys, config_file=config_file)
+    cluster_id = deployment.config.cluster.id or (stored.cluster_id if stored else None) or DEFAULT_CLUSTER_ID
+    deployment = dataclasses.replace(
+        deployment, omitted_keys=omitted_keys, config_file=config_file, cluster_id=cluster_id
+    )
     source = TrainingSpecification(stored.config.ensemble, stored.config.model) if stored else None
     return _check_deployment(deployment.inherit_specification(source), stored)
 

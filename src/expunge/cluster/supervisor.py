@@ -15,11 +15,12 @@ import msgspec
 from msgspec.structs import replace
 
 from expunge.client.description import DESCRIPTION_FILE_NAME, ClusterDescription, ProcessDescription
-from expunge.cluster.archive_location import check_archive_location, claim_lost_archive, inherit_id_rules
+from expunge.cluster.archive_location import check_archive_location
 from expunge.cluster.bucket_confirmation import BucketConfirmer
 from expunge.cluster.defaults import fetch_leader_identity, wait_for_cluster_identity
 from expunge.cluster.deployment import Deployment, read_model_version, read_stored_cluster
 from expunge.cluster.files import write_private_file
+from expunge.cluster.identity import check_archive_claim, check_directory_identity, inherit_id_rules
 from expunge.cluster.launcher import Launcher
 from expunge.cluster.model_requirement import check_promoted_model, prepare_deployment
 from expunge.cluster.process_group import ProcessGroup
@@ -249,10 +250,12 @@ def run_deployment(deployment: Deployment, on_ready: Callable[[ClusterDescriptio
     """Run `deployment` until a stop signal arrives. A second one skips the draining."""
     # A supervisor that was killed leaves its description behind.
     (deployment.data_directory / DESCRIPTION_FILE_NAME).unlink(missing_ok=True)
+    check_directory_identity(deployment)
     processes = deployment.list_processes()
     check_machine(processes)
     is_new_directory = read_stored_cluster(deployment.data_directory) is None
-    check_archive_location(processes[0], is_new_directory=is_new_directory)
+    check_archive_location(processes[0])
+    asyncio.run(check_archive_claim(processes[0], is_new_directory))
     soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     open_file_limit = MAX_OPEN_FILES if hard_limit == resource.RLIM_INFINITY else min(MAX_OPEN_FILES, hard_limit)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft_limit, open_file_limit), hard_limit))
@@ -264,7 +267,6 @@ def run_deployment(deployment: Deployment, on_ready: Callable[[ClusterDescriptio
         deployment = deployment.inherit_identity(source) if source else deployment.inherit_specification(None)
         is_new_cluster = source is None
     if is_new_cluster:
-        asyncio.run(claim_lost_archive(processes[0], deployment.is_behind_link))
         config = asyncio.run(inherit_id_rules(deployment.list_processes()[0], deployment.omitted_keys))
         deployment = dataclasses.replace(deployment, config=config)
     next_deployment: Deployment | None = deployment

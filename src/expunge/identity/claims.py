@@ -5,8 +5,14 @@ an operator's command raises it, and only the highest may lead. The *location* s
 """
 
 import enum
+import hashlib
+from typing import Literal
 
 from msgspec import Struct
+from msgspec.structs import replace
+
+# What the operator declares a restore away from the cluster's disks to be.
+RestoreMode = Literal["replace", "copy"]
 
 
 class Incarnation(Struct, frozen=True, order=True):
@@ -64,7 +70,8 @@ def judge_claim(local: Claim, stored: Claim | None) -> Verdict:
         return Verdict.UNCLAIMED
     if stored.cluster_id != local.cluster_id:
         return Verdict.FOREIGN
-    if local.incarnation > stored.incarnation:
+    # Only a replacement has precedence over storage that lacks its claim. Any start creates a first incarnation.
+    if local.incarnation > stored.incarnation and local.incarnation.number > 1:
         return Verdict.CURRENT
     members, is_behind = set(local.location.members), local.incarnation < stored.incarnation
     if is_behind and local.incarnation.number:
@@ -78,6 +85,34 @@ def judge_claim(local: Claim, stored: Claim | None) -> Verdict:
     if has_later_quorum and not is_behind and members.intersection(stored.location.members):
         return Verdict.CURRENT
     return Verdict.ELSEWHERE
+
+
+def is_replaced(local: Claim, stored: Claim, *, is_at_rest: bool) -> bool:
+    """Disks are rolled back only at rest. For a running cluster, BEHIND shows a replacement with the same addresses."""
+    verdict = judge_claim(local, stored)
+    return verdict is Verdict.REPLACED or (
+        verdict is Verdict.BEHIND and not is_at_rest and local.incarnation.number > 0
+    )
+
+
+def plan_start(local: Claim, stored: Claim | None, *, is_moved: bool) -> Claim | None:
+    """Return the claim under which the cluster may lead, if any. `is_moved` is the operator's flag."""
+    # A move raises the quorum's generation, and must not pass for a change of its members.
+    verdict = judge_claim(replace(local, location=replace(local.location, generation=0)) if is_moved else local, stored)
+    # The controllers of one cluster choose the same token, so they do not fence each other.
+    token = hashlib.sha256(local.location.describe_members().encode(errors="surrogateescape")).hexdigest()[:16]
+    if verdict is Verdict.ELSEWHERE and is_moved:
+        return raise_incarnation(local, stored, token)
+    if not verdict.permits_writes:
+        return None
+    incarnation = max(local.incarnation, stored.incarnation if stored else local.incarnation)
+    return replace(local, incarnation=incarnation if incarnation.number else Incarnation(1, token))
+
+
+def raise_incarnation(local: Claim, stored: Claim | None, token: str) -> Claim:
+    """Return the claim with which `local` replaces `stored`. It is above the first incarnation of any cluster."""
+    number = max(local.incarnation.number, stored.incarnation.number if stored else 0, 1)
+    return replace(local, incarnation=Incarnation(number + 1, token))
 
 
 def _has_majority(addresses: set[str], location: Location) -> bool:

@@ -49,11 +49,12 @@ class LedgerCopies:
             self.node_keys.update(item.key for item in items if item.key in self._plain_items)
         return contents
 
-    async def read_archive(self, archive: LedgerArchive) -> ArchiveContents:
+    async def read_archive(self, archive: LedgerArchive, *, is_own: bool = True) -> ArchiveContents:
+        """Without `is_own`, the archive is that of a copy's original, whose disks do not matter."""
         contents = LedgerContents(commit_number=archive.version >> EPOCH_SHIFT << EPOCH_SHIFT, head=archive.head)
         async for items in archive.iterate_items():
             self.add_items(contents, items)
-        disks = await archive.read_disk_list() if archive.is_own else []
+        disks = await archive.read_disk_list() if is_own else []
         return ArchiveContents(contents, archive.version, archive.change_number, archive.last_sequence, disks)
 
     def add_items(self, contents: LedgerContents, items: Iterable[LedgerItem]) -> None:

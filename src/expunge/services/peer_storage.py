@@ -11,7 +11,7 @@ from expunge.errors import InvalidInputError, UnavailableError
 from expunge.formats import Message
 from expunge.protocol import Request
 from expunge.services.identity import describe_object_store
-from expunge.storage.archive.search import create_archive_record
+from expunge.storage.archive.records import create_archive_record
 from expunge.storage.owner import read_cluster_location
 from expunge.storage.quorum_view import open_quorum_view
 from expunge.transport.rpc import RpcPool

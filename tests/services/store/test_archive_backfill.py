@@ -8,7 +8,6 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from expunge.config import Config
 from expunge.formats import ErasureDetails, ErasureStatus, LedgerHead
 from expunge.recovery.evidence import Consent, LedgerContents
 from expunge.recovery.ledger_copies import LedgerCopies
@@ -124,7 +123,7 @@ async def test_block_is_repaired_before_its_compaction(tmp_path, monkeypatch, da
     damage(sorted(directory.iterdir())[5])
     async with run_store_cluster(tmp_path / "nodes", 3) as cluster:
         session = Mock(archive=earlier_archive)
-        session.client.ledger, session.client.settings.config = cluster.open_ledger(), Config()
+        session.client.ledger, session.client.settings = cluster.open_ledger(), cluster.create_settings(0)
         await session.client.ledger.merge_items(items)
         task = asyncio.create_task(ArchiveMonitor(session)._maintain_blocks())
         await asyncio.sleep(0)  # The task reads the index of the open block in its first step.

@@ -3,15 +3,16 @@
 import shutil
 
 import pytest
-from msgspec import msgpack
 from msgspec.structs import replace
 
 from expunge.errors import ArchiveForkedError
 from expunge.services.controller.archive_client import ArchiveClient
 from expunge.services.controller.archive_monitor import ArchiveAccess, ArchiveVerifier, VerifyArchiveAccess
-from expunge.storage.archive.ledger_archive import ARCHIVE_KEY, ArchiveRecord
-from expunge.storage.archive.search import NO_LOCATION, find_archives, get_id_rules
-from expunge.storage.ledger.protocol import create_item
+from expunge.services.controller.incarnation import claim_archives
+from expunge.storage.archive.ledger_archive import ArchiveRecord, OldOwner
+from expunge.storage.archive.location import create_claim
+from expunge.storage.archive.records import NO_LOCATION, get_id_rules, get_shard_layout
+from expunge.storage.archive.search import find_archives
 from tests.storage.archive.test_ledger_archive import create_chain
 from tests.support.mock_s3 import run_mock_s3
 
@@ -23,7 +24,8 @@ def create_client(cluster, location, **changes):
 
 
 async def adopt_archive(client):
-    archive = await client.open_archive()
+    await claim_archives(client, await client.find_archives(), is_at_rest=True)
+    archive = await client.open_claimed_archive()
     return archive, await client.record_archive(archive)
 
 
@@ -64,9 +66,9 @@ async def test_unmounted_predecessor_gets_its_pointer_when_it_is_back(cluster, t
 async def test_archive_that_an_earlier_release_has_disabled_is_enabled_again(cluster, tmp_path):
     client = create_client(cluster, str(tmp_path / "archive"))
     archive, first_record = await adopt_archive(client)
-    disabled_record = ArchiveRecord(NO_LOCATION, first_record.owner)
+    disabled_record = ArchiveRecord(NO_LOCATION, OldOwner(("a:1",)))
     await archive.write_successor(disabled_record)
-    await client.ledger.merge_items([create_item(ARCHIVE_KEY, 2, msgpack.encode(disabled_record))])
+    await client.write_record(disabled_record)
     assert (await client.find_archives()).error is None
     assert "without an archive" in (await find_archives(client.settings, [first_record])).error
     await adopt_archive(client)
@@ -83,20 +85,24 @@ async def test_member_with_a_copy_of_the_directory_is_found_after_the_next_write
     assert "old copy" in (await verifier.verify_access(VerifyArchiveAccess(record, 1, 1))).error
 
 
-async def test_lost_owner_watermark_and_id_rules_are_written_again(cluster, tmp_path):
+async def test_lost_claim_watermark_and_settings_are_written_again(cluster, tmp_path):
     client = create_client(cluster, str(tmp_path / "archive"))
     archive, record = await adopt_archive(client)
     await archive.append_entries(create_chain(1), 1)
     await archive.write_watermark(9)
-    for pattern in ("*/owners/*", "*/*/watermarks/*", "*/*/settings/id-rules"):
+    for pattern in ("*/*/claims/*", "*/*/watermarks/*", "*/*/settings/id-rules", "*/*/settings/layout"):
         (path,) = (tmp_path / "archive").glob(pattern)
         path.unlink()
     config = client.settings.config
-    assert [await archive.repair_identity(record, get_id_rules(config)) for _ in range(2)] == [3, 0]
+    claim = create_claim(client.settings, record.incarnation)
+    arguments = (record.marker, claim, get_id_rules(config), get_shard_layout(config))
+    assert [await archive.repair_identity(*arguments) for _ in range(2)] == [4, 0]
+    next((tmp_path / "archive").glob("*/*/claims/*")).write_bytes(b"{")
+    assert (await archive.repair_identity(*arguments), await archive.read_claim()) == (1, claim)
     assert (await client.open_archive()).version == 9
     other_config = replace(config, ensemble=replace(config.ensemble, user_id_type="auto"))
     with pytest.raises(ArchiveForkedError, match='user_id_type = "string"'):
-        await create_client(cluster, str(tmp_path / "archive"), config=other_config).open_archive()
+        await create_client(cluster, str(tmp_path / "archive"), config=other_config).open_claimed_archive()
 
 
 @pytest.mark.parametrize("is_copied", [False, True])

@@ -9,12 +9,9 @@ from expunge.errors import InvariantError, UnavailableError
 from expunge.formats import ErasureDetails, ErasureStatus, LedgerEntry, LedgerErasure, LedgerHead
 from expunge.storage.archive import ledger_archive
 from expunge.storage.archive.backends import open_archive_files
-from expunge.storage.archive.ledger_archive import ArchiveLocation
-from expunge.storage.archive.ownership import find_archive_by_location
+from expunge.storage.archive.ledger_archive import LedgerArchive
 from expunge.storage.ledger.client import create_entry_item, get_entry_head
-from expunge.storage.owner import ClusterLocation, Owner
 
-OWNER = Owner(("a:1", "b:1", "c:1"), generation=1)
 BLOCK_SIZE = 10
 
 
@@ -43,9 +40,9 @@ def files(request, tmp_path):
     return RecordingFiles(open_archive_files(location, "cluster"))
 
 
-def create_chain(length, label="erasure"):
-    items, head = [], LedgerHead()
-    for sequence in range(1, length + 1):
+def create_chain(length, label="erasure", parent_head=None):
+    items, head = [], parent_head or LedgerHead()
+    for sequence in range(head.sequence + 1, head.sequence + length + 1):
         erasure = LedgerErasure(f"{label}-{sequence}", 0, bytes(32), bytes(2))
         items.append(create_entry_item(LedgerEntry(1, sequence, head.digest, sequence, b"", [erasure])))
         head = get_entry_head(items[-1])
@@ -53,14 +50,17 @@ def create_chain(length, label="erasure"):
 
 
 async def write_archive(files, items):
-    archive = await ArchiveLocation(files).create_archive(OWNER)
+    archive = LedgerArchive(files, "primary")
+    await archive.create_directory()
     for version, item in enumerate(items, start=1):
         await archive.append_entries([item], version)
     return archive
 
 
 async def reopen_archive(files):
-    return await find_archive_by_location(ArchiveLocation(files), ClusterLocation(OWNER))
+    archive = LedgerArchive(files, "primary")
+    await archive.load_position()
+    return archive
 
 
 async def read_chain(files):
@@ -82,7 +82,7 @@ async def test_archive_is_opened_from_its_last_block_and_compaction_keeps_its_co
     files.calls.clear()
     reopened = await reopen_archive(files)
     assert (reopened.head, reopened.version) == (archive.head, 1000)
-    assert [name for name, _ in files.calls] == ["list_names", "read_file", *["list_names"] * 4]
+    assert [name for name, _ in files.calls] == ["list_names"] * 4
     for kind in ("entries", "erasures"):
         assert len(await files.list_names(f"{archive.id}/000000_{kind}_000000000")) == 1
     assert await read_chain(files) == items
@@ -112,17 +112,6 @@ async def test_new_generation_replaces_the_chain_only_when_it_is_complete(files)
     await successor.write_watermark(1)
     assert await read_chain(files) == new_items
     assert (await reopen_archive(files)).version == 5
-
-
-async def test_archive_follows_hosts_that_are_replaced_one_at_a_time(tmp_path):
-    files = open_archive_files(str(tmp_path), "cluster")
-    location, archive = ArchiveLocation(files), await write_archive(files, create_chain(1))
-    assert await find_archive_by_location(location, ClusterLocation(Owner(("x:1", "y:1", "z:1")))) is None
-    for hosts in [("b:1", "c:1", "x:1"), ("c:1", "x:1", "y:1"), ("x:1", "y:1", "z:1")]:
-        assert (await find_archive_by_location(location, ClusterLocation(Owner(hosts)))).id == archive.id
-        await archive.write_owner(Owner(hosts, generation=1))
-    copy_archive = await location.create_archive(OWNER)
-    assert (copy_archive.id != archive.id, copy_archive.head) == (True, LedgerHead())
 
 
 async def test_damaged_or_unmounted_archive_raises_an_error(tmp_path):

@@ -49,7 +49,7 @@ def run_node(
     skip_archive_check
         Start although the ledger archive is unreachable or lost. Use it once, and only if no disk was rolled back.
     moved
-        Without managed etcd: the stopped cluster has moved to the addresses in the file. Use it once, never on a copy.
+        The cluster last ran at other addresses, and continues at those in the file. Use it once, never on a copy.
     compile_only
         Compile this build's kernels and exit. Before an upgrade, run it beside the old node to shorten the stop.
     json

@@ -10,6 +10,7 @@ from expunge.cli.connection import DEFAULT_DATA_DIRECTORY
 from expunge.cli.output import create_progress, print_result
 from expunge.cluster.backup.directory import Backup
 from expunge.cluster.backup.restoration import RestoreObserver, RestoreOptions, RestoreResult
+from expunge.cluster.backup.restore_archives import read_cluster_id
 from expunge.cluster.backup.restore_processes import restore_deployment
 from expunge.cluster.deployment import (
     SECRETS_FILE_NAME,
@@ -19,9 +20,11 @@ from expunge.cluster.deployment import (
     resolve_node_deployment,
 )
 from expunge.cluster.files import lock_data_directory
+from expunge.cluster.identity import apply_restore_mode
 from expunge.config import ClusterConfig
 from expunge.control.state.recovery_report import describe_findings, join_names
 from expunge.errors import InvalidInputError
+from expunge.identity.claims import RestoreMode
 from expunge.storage.objects.restore_files import write_restore_marker
 
 
@@ -29,6 +32,8 @@ def run_restore(
     *,
     backup: Path | None = None,
     from_disks: bool = False,
+    replace: bool = False,
+    copy: bool = False,
     data_directory: Path = DEFAULT_DATA_DIRECTORY,
     config: Path | None = None,
     nodes: int | None = None,
@@ -36,8 +41,6 @@ def run_restore(
     base_port: int | None = None,
     allow_lost_ledger: bool = False,
     skip_archive_check: bool = False,
-    include_archive: tuple[str, ...] = (),
-    ignore_archive: tuple[str, ...] = (),
     discard_newer_records: bool = False,
     discard_unread: bool = False,
     replace_metadata: bool = False,
@@ -53,6 +56,10 @@ def run_restore(
         A directory from `expunge backup`. Its records are merged with those on the disks.
     from_disks
         Restore from what the nodes still hold, which needs no backup.
+    replace
+        Away from the cluster's disks: take its place. It keeps its id and its archive, and the old disks stop serving.
+    copy
+        Away from the cluster's disks: create a second cluster with its own id, which does not affect the original.
     data_directory
         The directory of `expunge up`, which may be a new one with the secrets, or of this machine's `expunge node`.
     config
@@ -67,10 +74,6 @@ def run_restore(
         Continue with the erasures that any node, the backup or the ledger archive has. Other erased users return.
     skip_archive_check
         Continue although a ledger archive is absent or unreadable. Users whose erasure only it has return.
-    include_archive
-        The id of a ledger archive that this cluster or its replacement wrote. Its erasures are applied. Repeatable.
-    ignore_archive
-        The id of a ledger archive of a rehearsal or of another cluster. Its erasures are not applied. Repeatable.
     discard_newer_records
         Restore only the records of the backup, and delete all others.
     discard_unread
@@ -86,15 +89,13 @@ def run_restore(
         raise InvalidInputError("pass --backup DIR, --from-disks or both")
     if discard_newer_records and from_disks:
         raise InvalidInputError("--discard-newer-records discards the records that --from-disks restores: pass one")
-    if conflicting_ids := set(include_archive) & set(ignore_archive):
-        raise InvalidInputError(f"--include-archive and --ignore-archive both name {sorted(conflicting_ids)}")
+    if replace and copy:
+        raise InvalidInputError("a restore is a replacement or a copy: pass --replace or --copy, not both")
     options = RestoreOptions(
         accepts_lost_ledger=allow_lost_ledger,
         discards_newer_records=discard_newer_records,
         discards_unread_data=discard_unread,
         replaces_metadata=replace_metadata,
-        included_archive_ids=include_archive,
-        ignored_archive_ids=ignore_archive,
     )
     stored = read_stored_cluster(data_directory)
     cluster = load_cluster_config(config).cluster if config else ClusterConfig()
@@ -128,7 +129,10 @@ def run_restore(
             sys.stdout.flush()
 
         observer = RestoreObserver(report_progress, report_result)
-        restore_deployment(deployment, Backup(backup) if backup else None, options, observer)
+        source = Backup(backup) if backup else None
+        mode: RestoreMode | None = "replace" if replace else "copy" if copy else None
+        deployment = apply_restore_mode(deployment, mode, read_cluster_id(source) if source else None)
+        restore_deployment(deployment, source, options, observer)
 
 
 def _describe_result(result: RestoreResult) -> str:

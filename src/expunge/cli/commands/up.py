@@ -7,7 +7,6 @@ from typing import Literal
 from expunge.cli.connection import DEFAULT_DATA_DIRECTORY
 from expunge.cli.foreground import run_in_foreground
 from expunge.cluster.deployment import read_stored_cluster, resolve_local_deployment
-from expunge.cluster.directory_location import record_directory_location
 from expunge.cluster.files import lock_data_directory
 from expunge.errors import InvalidInputError
 from expunge.storage.objects.restore_files import describe_pending_restore
@@ -46,7 +45,7 @@ def run_up(
     skip_archive_check
         Start although the ledger archive is unreachable or lost. Use it once, and only if no disk was rolled back.
     moved
-        The directory has moved here from the same path on another machine, and keeps its archive. Never for a copy.
+        The cluster last ran at another path or host name, and continues here. If it still runs there, it is stopped.
     json
         Print the URLs as JSON.
     """
@@ -54,5 +53,4 @@ def run_up(
         if read_stored_cluster(data_directory) is None and (reason := describe_pending_restore(data_directory)):
             raise InvalidInputError(reason)
         deployment = resolve_local_deployment(data_directory, config, nodes, metadata, base_port, zones)
-        record_directory_location(deployment, moved)
         run_in_foreground(dataclasses.replace(deployment, skips_archive_check=skip_archive_check, is_moved=moved), json)

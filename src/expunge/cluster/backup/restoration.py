@@ -17,10 +17,10 @@ import msgspec
 from msgspec.structs import replace
 
 from expunge.api import RecoveryReport
-from expunge.cluster.backup.archive_selection import RestoreSource, detach_archive, select_archives
 from expunge.cluster.backup.directory import Backup
 from expunge.cluster.backup.free_space import check_free_space
 from expunge.cluster.backup.record_merge import RecordMerge, ReportProgress
+from expunge.cluster.backup.restore_archives import RestoreArchives
 from expunge.cluster.backup.surviving_disks import SurvivingDisks
 from expunge.cluster.backup.surviving_ledgers import find_ledger_nodes, read_disk_ledgers
 from expunge.config import NodeConfig, ProcessSettings, Quorum, TrainingSpecification
@@ -36,10 +36,10 @@ from expunge.errors import (
     RolledBackError,
     UnavailableError,
 )
-from expunge.formats import BATCH_GROUP, EPOCH_SHIFT, ClusterIdentity
+from expunge.formats import BATCH_GROUP, ClusterIdentity
+from expunge.identity.claims import RestoreMode
 from expunge.protocol import GetLedgerHead
 from expunge.recovery.evidence import (
-    ArchiveContents,
     BackupContents,
     Consent,
     Evidence,
@@ -55,9 +55,6 @@ from expunge.recovery.plan import RecoveryPlan, plan_recovery
 from expunge.recovery.shards import ShardPlan
 from expunge.services.ensemble_models import load_ensemble_model
 from expunge.services.identity import IDENTITY_KEY
-from expunge.storage.archive.forks import collect_erasure_ids
-from expunge.storage.archive.ledger_archive import LedgerArchive
-from expunge.storage.archive.search import NO_LOCATION, find_archives
 from expunge.storage.ledger.client import Ledger
 from expunge.storage.metadata.commit_log import CommitLog, Position, read_position
 from expunge.storage.metadata.interface import MetadataStore
@@ -83,9 +80,6 @@ class RestoreOptions:
     discards_unread_data: bool = False
     # Replace a metadata store that does not answer, although it may be intact.
     replaces_metadata: bool = False
-    # The ids of ledger archives that no source names. See `select_archives`.
-    included_archive_ids: tuple[str, ...] = ()
-    ignored_archive_ids: tuple[str, ...] = ()
 
 
 @dataclass(frozen=True)
@@ -125,7 +119,9 @@ class Restoration:
         pool: RpcPool,
         backup: Backup | None,
         options: RestoreOptions,
+        mode: RestoreMode | None,
     ) -> None:
+        self._mode = mode
         self._settings = settings
         self._cluster = settings.config.cluster
         self._identity = identity
@@ -134,7 +130,6 @@ class Restoration:
         self._options = options
         self._quorum_nodes = settings.get_initial_quorum().members
         self._copies = LedgerCopies(identity.key_fingerprint)
-        self._displaced_archives: list[LedgerArchive] = []
         # The members whose ledgers have answered.
         self._ledger_nodes: list[NodeConfig] = []
 
@@ -151,7 +146,9 @@ class Restoration:
             raise InvalidInputError("the disks hold nothing to restore from: pass --backup")
         other_nodes = [node for node in self._disks.descriptions if node not in self._ledger_nodes]
         disk_ledgers = await read_disk_ledgers(self._pool, other_nodes, self._copies)
-        archives, has_unread_archive = await self._read_archives(nodes, backup, disk_ledgers)
+        self.archives = RestoreArchives(self._settings, self._mode, nodes, backup, disk_ledgers)
+        self.archives.check_cluster_ids(has_objects=any(disk.groups for disk in self._disks.descriptions.values()))
+        archives, has_unread_archive = await self.archives.read_archives(self._copies)
         self._evidence = Evidence(
             config=self._settings.config,
             unix_time=time.time(),
@@ -194,6 +191,12 @@ class Restoration:
 
         # A restore that has been overtaken fails here, before its epoch would invalidate the other one's commit.
         await log.depose_leader()
+        ledger = Ledger(self._pool, self._quorum_nodes)
+        if self._mode == "replace":
+            await self.archives.replace_cluster(ledger)
+            archives, has_unread_archive = await self.archives.read_archives(self._copies)
+            evidence = dataclasses.replace(evidence, archives=archives, has_unread_archive=has_unread_archive)
+            plan = _create_plan(evidence)
         try:
             await self._execute_plan(store, log, evidence, plan, observer)
         except DiskFullError as error:
@@ -201,6 +204,8 @@ class Restoration:
                 f"{error}. A restore needs room for the old and the new objects: free space or add nodes, and run it"
                 " again"
             ) from error
+        if self._mode == "copy":
+            await self.archives.record_copy(ledger)
 
     async def _execute_plan(
         self, store: MetadataStore, log: CommitLog, evidence: Evidence, plan: RecoveryPlan, observer: RestoreObserver
@@ -220,8 +225,6 @@ class Restoration:
         source_digest = disks.compute_source_digest(plan.first_number)
         attempt = RestoreAttempt(self._identity.specification, plan.first_number, source_digest, marker_key)
         await disks.save_attempt(attempt)
-        for archive in self._displaced_archives:
-            await detach_archive(archive)
         # An empty cluster that was founded only to be restored may have recorded other defaults than the backup's.
         await store.compare_and_write({}, {IDENTITY_KEY: msgspec.json.encode(self._identity)})
         if self._cluster.etcd_endpoints and not self._settings.is_local_cluster:
@@ -371,54 +374,6 @@ class Restoration:
         is_known = backup.ledger.marker_key in self._copies.node_keys
         return BackupContents(ledger, backup.catalog, backup.shards, backup.summary.started_at.timestamp(), is_known)
 
-    async def _read_archives(
-        self, nodes: LedgerContents, backup: BackupContents | None, disk_ledgers: Sequence[LedgerContents]
-    ) -> tuple[list[ArchiveContents], bool]:
-        """Return the archives that the configuration, the nodes and the backup name, and whether one is unreadable."""
-        records = list(filter(None, [nodes.archive_record, backup.ledger.archive_record if backup else None]))
-        # A former member's archive may have been moved and deleted since it left the quorum.
-        superseded_records = [ledger.archive_record for ledger in disk_ledgers if ledger.archive_record]
-        if backup and backup.is_known and backup.ledger.has_archive and nodes.has_archive:
-            # The backup was read last. Its archive may have been moved and deleted, or disabled, since.
-            records, superseded_records = records[:-1], [*superseded_records, records[-1]]
-        options, skips_check = self._options, self._settings.skips_archive_check
-        is_continued = nodes.has_archive and (backup is None or backup.is_known)
-        search = await find_archives(self._settings, records, superseded_records, is_ledger_continued=is_continued)
-        if skips_check or not search.error:
-            record = records[-1] if is_continued or (backup and backup.ledger.has_archive) else None
-            source = RestoreSource(
-                record if record and record.location != NO_LOCATION else None,
-                backup.ledger.commit_number if backup else None,
-                collect_erasure_ids([*nodes.entries.values(), *(backup.ledger.entries.values() if backup else ())]),
-            )
-            try:
-                selection = await select_archives(
-                    self._settings, search, source, options.included_archive_ids, options.ignored_archive_ids
-                )
-            except UnavailableError as error:
-                search.error = search.error or str(error)
-            else:
-                search = await find_archives(
-                    self._settings,
-                    records,
-                    superseded_records,
-                    selection.included.items(),
-                    is_ledger_continued=is_continued,
-                )
-                self._displaced_archives = selection.displaced
-                displaced_ids = {archive.id for archive in selection.displaced}
-                search.archives = [archive for archive in search.archives if archive.id not in displaced_ids]
-        if not search.archives and nodes.commit_number % (1 << EPOCH_SHIFT):
-            # Only an archive shows that the ledgers are complete, because an emptied one has copied its peers.
-            search.error = search.error or "the cluster has made erasures without one"
-        # --allow-lost-ledger does not skip it, because the archive matters most when the nodes' ledgers are lost.
-        if search.error and not skips_check:
-            raise UnavailableError(
-                f"cannot read the ledger archive ({search.error}), so erased users could return. Make it available, or"
-                " pass --skip-archive-check if it is lost"
-            )
-        return [await self._copies.read_archive(archive) for archive in search.archives], search.error is not None
-
     async def _scan_disks(self) -> SurvivingDisks:
         descriptions = await describe_disks(self._pool, self._cluster.nodes)
         if len(descriptions) < compute_quorum_size(len(self._cluster.nodes)):
@@ -475,7 +430,7 @@ class Restoration:
         return old_state
 
     def _check_metadata_owner(self, old_state: OldState) -> None:
-        """A rehearsal that copies `etcd_endpoints` and `etcd_prefix` would replace the state of the original."""
+        """A copy that keeps `etcd_endpoints` and `etcd_prefix` would replace the state of the original."""
         old_addresses = {(record.node.host, record.node.base_port) for record in load_members(old_state.stored)}
         addresses = {(node.host, node.base_port) for node in self._cluster.nodes}
         if self._cluster.etcd_endpoints and old_addresses and old_addresses.isdisjoint(addresses):

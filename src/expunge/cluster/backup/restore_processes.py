@@ -16,6 +16,7 @@ from expunge.cluster.backup.restoration import (
     describe_disks,
 )
 from expunge.cluster.deployment import Deployment, read_model_version, read_stored_cluster, store_deployment
+from expunge.cluster.identity import check_directory_identity
 from expunge.cluster.ports import is_listening
 from expunge.cluster.quorum_synchronizer import fetch_current_quorum
 from expunge.cluster.supervisor import Supervisor
@@ -43,6 +44,7 @@ def restore_deployment(
     deployment: Deployment, backup: Backup | None, options: RestoreOptions, observer: RestoreObserver
 ) -> None:
     """Restore the cluster of `deployment`. For `expunge up`, the caller holds the lock of the data directory."""
+    check_directory_identity(deployment)
     if backup is None and deployment.config.cluster.s3:
         # A copied directory must be refused here: its new prefix would be empty, and so would the restored cluster.
         deployment.create_bucket_binder().bind_prefix(is_restoring=False)
@@ -166,7 +168,7 @@ async def _restore_with_running_processes(
             pool, deployment.config.cluster, quorum, options.accepts_lost_ledger, check_prefix
         )
         settings = deployment.list_processes(quorum)[0]
-        restoration = Restoration(settings, identity, pool, backup, options)
+        restoration = Restoration(settings, identity, pool, backup, options, deployment.restore_mode)
         try:
             store = await stack.enter_async_context(connect_to_metadata(settings))
         except UnavailableError as error:
@@ -205,7 +207,7 @@ async def _restore_with_own_processes(
     async with contextlib.AsyncExitStack() as stack:
         await stack.enter_async_context(Supervisor(dataclasses.replace(deployment, roles=("store",))).run_processes())
         pool = await stack.enter_async_context(_open_pool(settings))
-        restoration = Restoration(settings, identity, pool, backup, options)
+        restoration = Restoration(settings, identity, pool, backup, options, deployment.restore_mode)
         # The checks precede the start of the metadata store, which may replace it.
         await restoration.read_sources(stored.config.get_specification() if stored else None)
         store_deployment(deployment, identity.model_version)

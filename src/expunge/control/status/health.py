@@ -21,6 +21,8 @@ PROBLEM_SEVERITIES: dict[str, Severity] = {
     "ledger_rolled_back": "down",
     "archive_unreadable": "down",
     "archive_forked": "down",
+    "cluster_replaced": "down",
+    "identity_conflict": "down",
     "no_predictors": "down",
     "predictions_stopped": "down",
     "no_voters": "down",

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import secrets
 from collections.abc import Container
 
@@ -10,35 +11,38 @@ from msgspec.structs import replace
 
 from expunge.config import ProcessSettings
 from expunge.control import events
-from expunge.errors import ArchiveForkedError, UnavailableError
+from expunge.errors import ArchiveForkedError, ClusterReplacedError, IdentityConflictError, UnavailableError
 from expunge.formats import EPOCH_SHIFT, LedgerHead
+from expunge.identity.claims import Incarnation, judge_claim
+from expunge.storage.archive.claims import CHECK_INTERVAL_SECONDS, check_claims
 from expunge.storage.archive.ledger_archive import ARCHIVE_KEY, ArchiveRecord, LedgerArchive
-from expunge.storage.archive.ownership import (
-    find_archive_by_location,
-    is_archive_owner,
-    is_archive_superseded,
-    supersede_archives,
+from expunge.storage.archive.location import create_claim
+from expunge.storage.archive.records import (
+    create_archive_record,
+    describe_location,
+    get_id_rules,
+    get_location_key,
+    get_shard_layout,
+    is_same_location,
 )
 from expunge.storage.archive.search import (
     ABSENT_ARCHIVE_MESSAGE,
-    NO_LOCATION,
     ArchiveSearch,
-    create_archive_record,
-    describe_id_rule_conflict,
-    describe_location,
+    create_archive,
+    describe_conflict,
+    find_archive,
     find_archives,
-    get_id_rules,
-    get_location_key,
-    is_same_location,
-    open_location,
-    record_shard_layout,
+    find_marked_archive,
+    relocate_record,
 )
 from expunge.storage.ledger.client import Ledger, create_entry_item, decode_entry, get_parent_head
 from expunge.storage.ledger.protocol import LedgerItem, create_item
 from expunge.storage.metadata.commit_log import LeadershipLostError
-from expunge.storage.owner import read_cluster_location
 
 logger = logging.getLogger(__name__)
+
+# The rank of the ledger's record rises with the incarnation, so that a returning member cannot lower that.
+_INCARNATION_RANK_SHIFT = 32
 
 
 class RollbackSuspectedError(LeadershipLostError):
@@ -76,38 +80,80 @@ class ArchiveClient:
     def __init__(self, settings: ProcessSettings, ledger: Ledger) -> None:
         self.settings = settings
         self.ledger = ledger
-        # Without a marker, and with the owner at the start of this process.
         self.configured_record = create_archive_record(settings)
+        # The highest that the ledger has had while this process ran. A ledger can lose its record meanwhile.
+        self.incarnation = Incarnation()
         # By location, why the last attempt to write a pointer into an earlier archive failed.
         self.pointer_errors: dict[str, str] = {}
 
-    async def read_record(self) -> tuple[ArchiveRecord | None, int]:
-        """Return the ledger's record of the archive that this cluster last wrote, and the rank of that item."""
+    async def read_record(self) -> ArchiveRecord | None:
+        """Return the ledger's record of this cluster's identity, and of the archive that it last wrote."""
+        return (await self._read_ranked_record())[0]
+
+    async def _read_ranked_record(self) -> tuple[ArchiveRecord | None, int]:
         items = await self.ledger.read_items([ARCHIVE_KEY])
-        return (msgpack.decode(items[0].value, type=ArchiveRecord), items[0].rank) if items else (None, 0)
+        if not items:
+            return None, 0
+        record = msgpack.decode(items[0].value, type=ArchiveRecord)
+        if record.cluster_id == self.settings.cluster_id:
+            self.incarnation = max(self.incarnation, record.incarnation)
+        return record, items[0].rank
+
+    async def write_record(self, record: ArchiveRecord, previous_rank: int | None = None) -> None:
+        """With `previous_rank`, a record that was written after the one of that rank may prevail."""
+        if previous_rank is None:
+            _, previous_rank = await self._read_ranked_record()
+        rank = max(previous_rank + 1, record.incarnation.number << _INCARNATION_RANK_SHIFT)
+        await self.ledger.merge_items([create_item(ARCHIVE_KEY, rank, msgpack.encode(record))])
+
+    async def write_incarnation(self, incarnation: Incarnation) -> None:
+        """Several controllers may call this at once."""
+        record, rank = await self._read_ranked_record()
+        if (record := record or self.configured_record).incarnation < incarnation:
+            await self.write_record(replace(record, cluster_id=self.settings.cluster_id, incarnation=incarnation), rank)
+        self.incarnation = max(self.incarnation, incarnation)
 
     async def find_archives(self) -> ArchiveSearch:
         """Return every archive that may hold a part of this cluster's history."""
-        record, _ = await self.read_record()
+        record, cluster_id = await self.read_record(), self.settings.cluster_id
+        if record and record.cluster_id not in (None, cluster_id):
+            raise IdentityConflictError(
+                f'the ledger belongs to the cluster "{record.cluster_id}", not to "{cluster_id}". Correct [cluster] id,'
+                " or run `expunge restore --copy` until it succeeds"
+            )
         return await find_archives(self.settings, [record] if record else [])
 
     async def open_archive(self) -> LedgerArchive:
         """Return the configured archive. It is created, unless the ledger's record says that it must exist."""
-        configured, (record, _) = self.configured_record, await self.read_record()
-        location, cluster = open_location(self.settings, configured), read_cluster_location(self.settings)
-        archive = None
-        if record and record.location != NO_LOCATION:
-            archive = await location.find_archive(record)
-            if archive is None and is_same_location(record, configured) and not self.settings.skips_archive_check:
+        configured, record = self.configured_record, await self.read_record() or self.configured_record
+        source = relocate_record(record, configured)
+        if (archive := await find_marked_archive(self.settings, source)) is None:
+            is_required = record.is_written() and is_same_location(record, configured)
+            if is_required and not self.settings.skips_archive_check:
                 raise UnavailableError(ABSENT_ARCHIVE_MESSAGE)
-        if archive is None or not is_archive_owner(cluster, archive.owner):
-            archive = await find_archive_by_location(location, cluster) or await location.create_archive(cluster.owner)
-        await record_shard_layout(self.settings, configured)
-        id_rules, archived_rules = get_id_rules(self.settings.config), await archive.read_id_rules()
-        if archived_rules != id_rules:
-            if archived_rules and archive.last_sequence:
-                raise ArchiveForkedError(describe_id_rule_conflict(archived_rules, configured))
-            await archive.write_id_rules(id_rules)
+            archive = await find_archive(self.settings, source) or await create_archive(self.settings)
+        return archive
+
+    async def open_claimed_archive(self) -> LedgerArchive:
+        """Return the configured archive, with the ledger's incarnation as its highest claim.
+
+        Raises ClusterReplacedError, IdentityConflictError or ArchiveForkedError if this cluster may not write it.
+        """
+        archive, config = await self.open_archive(), self.settings.config
+        claim = create_claim(self.settings, self.incarnation)
+        await check_claims([archive.claims], claim.incarnation)
+        if conflict := await describe_conflict(archive, config):
+            raise ArchiveForkedError(conflict)
+        # The start has judged only the archives that it could read.
+        if claim.incarnation not in await archive.claims.list_incarnations():
+            if not judge_claim(claim, await archive.read_claim()).permits_writes:
+                raise IdentityConflictError("the ledger archive belongs to another location")
+            await archive.write_link()
+            await archive.claims.write_claim(claim)
+        if await archive.read_layout() != get_shard_layout(config):
+            await archive.write_layout(get_shard_layout(config))
+        if await archive.read_id_rules() != get_id_rules(config):
+            await archive.write_id_rules(get_id_rules(config))
         return archive
 
     async def prepare_archive(
@@ -117,7 +163,7 @@ class ArchiveClient:
 
         The chain has every erasure of an archive that ends with one of `merged_heads`, perhaps under another sequence.
         """
-        archive = await self.open_archive()
+        archive = await self.open_claimed_archive()
         if archive.head in merged_heads and not await is_archive_on_chain(self.ledger, archive, head):
             archive = archive.create_generation(head.digest)
             await backfill_archive(self.ledger, archive, head)
@@ -131,12 +177,10 @@ class ArchiveClient:
 
         Only a leader calls this, once `archive` has the whole chain. Returns the ledger's new record.
         """
-        previous, rank = await self.read_record()
-        cluster = read_cluster_location(self.settings)
-        owner = replace(cluster.owner, legacy_locations=archive.owner.get_legacy_locations())
-        record = replace(self.configured_record, owner=owner)
-        if archive.owner != record.owner:
-            await archive.write_owner(record.owner)
+        previous, rank = await self._read_ranked_record()
+        record = replace(self.configured_record, incarnation=self.incarnation)
+        # Empty disks are judged by this location, so it follows the changes of the quorum.
+        await archive.claims.write_claim(create_claim(self.settings, record.incarnation))
         is_marked = previous and previous.marker and await archive.has_marker(previous.marker)
         # A new marker tells a copy of the bucket at another endpoint from the bucket that it was copied from.
         if previous and previous.location == record.location and not is_same_location(previous, record):
@@ -146,10 +190,9 @@ class ArchiveClient:
             await archive.write_marker(record.marker)
         successor = await archive.read_successor()
         has_returned = successor is not None and not is_same_location(successor, record)
-        # A copy of a cluster must leave no pointer in the archives of its original.
-        predecessors = [*previous.predecessors] if previous and is_archive_owner(cluster, previous.owner) else []
+        predecessors = [*previous.predecessors] if previous else []
         if has_returned or (previous and not is_same_location(previous, record)):
-            predecessors += (await self.find_archives()).own_records
+            predecessors += (await self.find_archives()).records
         predecessors_by_location = {
             get_location_key(predecessor): replace(predecessor, predecessors=())
             for predecessor in predecessors
@@ -159,21 +202,16 @@ class ArchiveClient:
         pending = [item for item in predecessors_by_location.values() if not await self._write_pointer(item, record)]
         if has_returned:
             await archive.write_successor(record)
-        if self.settings.is_local_cluster:
-            await supersede_archives(open_location(self.settings, record), archive.id, record)
-            if await is_archive_superseded(archive):  # The start has merged the entries of the successor.
-                await archive.write_successor(record)
         record = replace(record, predecessors=tuple(pending))
         if record != previous:
-            await self.ledger.merge_items([create_item(ARCHIVE_KEY, rank + 1, msgpack.encode(record))])
+            await self.write_record(record, rank)
         return record
 
     async def _write_pointer(self, predecessor: ArchiveRecord, record: ArchiveRecord) -> bool:
         """Return whether the archive of `predecessor` needs no more attempts. Failures go to `pointer_errors`."""
         try:
             # An absent archive may be unmounted. Until it is back, it misleads no start.
-            archive = await open_location(self.settings, predecessor).find_archive(predecessor)
-            if archive and is_archive_owner(read_cluster_location(self.settings), archive.owner):
+            if archive := await find_marked_archive(self.settings, predecessor):
                 await archive.write_successor(record)
             return archive is not None
         except UnavailableError as error:
@@ -192,10 +230,16 @@ class ArchiveSession:
         # None until an append has compared the archive with the committed state, and again after any failure.
         self.archive: LedgerArchive | None = None
         self.record = client.configured_record
+        self._check_time = -math.inf
 
     async def execute_command(self, command: events.ArchiveCommand) -> events.Event:
-        """Return the event that reports the result of `command`, or raise RollbackSuspectedError."""
+        """Return the event that reports the result of `command`, or end the term.
+
+        Raises RollbackSuspectedError or ClusterReplacedError.
+        """
         try:
+            if self.archive and asyncio.get_running_loop().time() > self._check_time + 2 * CHECK_INTERVAL_SECONDS:
+                await self._check_claims(self.archive)  # After a pause, a write would fork the replacement's chain.
             if isinstance(command, events.AppendToArchive):
                 if archive := self.archive:
                     await archive.write_disk_list(command.disk_list)
@@ -213,6 +257,10 @@ class ArchiveSession:
                     await archive.write_watermark(command.version)
             else:
                 await archive.put_erasures(command.erasures)
+            # An acknowledgment follows only a write that any replacement reads.
+            await self._check_claims(archive)
+        except ClusterReplacedError:
+            raise
         except UnavailableError as error:
             if self.archive is not None:
                 logger.warning("cannot write to the ledger archive: %s", error)
@@ -220,10 +268,15 @@ class ArchiveSession:
             return events.ArchiveCommandFailed(command, f"{self.record.location}: {error}")
         return events.ArchiveUpdated(command, archive.head.sequence, archive.version)
 
+    async def _check_claims(self, archive: LedgerArchive) -> None:
+        start_time = asyncio.get_running_loop().time()
+        await check_claims([archive.claims], self.client.incarnation)
+        self._check_time = start_time
+
     async def _open_archive(self, command: events.AppendToArchive) -> LedgerArchive:
         try:
-            archive = await self.client.open_archive()
-        except ArchiveForkedError as error:
+            archive = await self.client.open_claimed_archive()
+        except (ArchiveForkedError, IdentityConflictError) as error:
             raise RollbackSuspectedError(str(error)) from error
         if archive.version > command.version or not await is_archive_on_chain(
             self.client.ledger, archive, command.head

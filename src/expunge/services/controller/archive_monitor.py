@@ -26,9 +26,10 @@ from expunge.storage.archive.ledger_archive import (
     LedgerArchive,
     get_block_index,
 )
-from expunge.storage.archive.search import MissingKeysError, find_archives, get_id_rules, open_fork_index, open_location
+from expunge.storage.archive.location import create_claim, read_location
+from expunge.storage.archive.records import MissingKeysError, get_id_rules, get_shard_layout, open_files
+from expunge.storage.archive.search import find_archives
 from expunge.storage.ledger.client import Ledger, decode_entry, get_entry_head
-from expunge.storage.owner import read_cluster_location
 from expunge.storage.quorum_view import open_quorum_view
 from expunge.transport.rpc import RpcPool
 
@@ -38,7 +39,7 @@ CHECK_INTERVAL_SECONDS = 5
 RETRY_INTERVAL_SECONDS = 1
 OPEN_POLL_SECONDS = 0.05
 # Below the shortest `lease_seconds`, for which a change of the quorum waits after it has taken effect.
-OWNER_POLL_SECONDS = 0.4
+LOCATION_POLL_SECONDS = 0.4
 # Longer than the timeout of a stalled mount or bucket, so that the member reports it.
 MEMBER_TIMEOUT_SECONDS = 30
 # Acknowledgments wait this long for the first answers of a term, so that frozen standbys do not break P6.
@@ -88,7 +89,7 @@ class ArchiveVerifier:
         return ArchiveAccess()
 
     async def _find_archive(self, record: ArchiveRecord) -> LedgerArchive:
-        open_location(self._settings, record)  # This raises MissingKeysError.
+        open_files(self._settings, record)  # This raises MissingKeysError.
         search = await find_archives(self._settings, [record])
         for archive in search.archives:
             if await archive.has_marker(record.marker):
@@ -205,8 +206,7 @@ class ArchiveMonitor:
         """Run until cancelled."""
         async with asyncio.TaskGroup() as task_group:
             task_group.create_task(self._complete_move())
-            task_group.create_task(self._update_owner())
-            task_group.create_task(self._record_forks())
+            task_group.create_task(self._update_location())
             task_group.create_task(self._verify_members())
             task_group.create_task(self._maintain_blocks())
 
@@ -224,23 +224,16 @@ class ArchiveMonitor:
                     await self._record_archive(archive)
             await asyncio.sleep(MIN_SCRUB_PAUSE_SECONDS)
 
-    async def _update_owner(self) -> None:
-        """Record each change of the quorum in the archive, so that empty disks at the new addresses find it."""
+    async def _update_location(self) -> None:
+        """Record each change of the quorum in the archive, so that empty disks at the new addresses may use it."""
+        recorded_location = read_location(self._settings)
         while True:
-            await asyncio.sleep(OWNER_POLL_SECONDS)
+            await asyncio.sleep(LOCATION_POLL_SECONDS)
             archive = await self._wait_for_archive()
-            if self._session.record.owner.generation != read_cluster_location(self._settings).owner.generation:
+            if (location := read_location(self._settings)) != recorded_location:
                 with contextlib.suppress(UnavailableError):
                     await self._record_archive(archive)
-
-    async def _record_forks(self) -> None:
-        """No replacement writes an archive while this cluster runs, so a recovery may ignore what the others hold."""
-        fork_count = 0
-        while True:
-            archive, record = await self._wait_for_archive(), self._session.record
-            with contextlib.suppress(UnavailableError):
-                fork_count = await open_fork_index(self._settings, record, archive).record_forks(record.marker)
-            await asyncio.sleep(CHECK_INTERVAL_SECONDS * max(fork_count, 1))  # This bounds the rate of requests.
+                    recorded_location = location
 
     async def _record_archive(self, archive: LedgerArchive) -> None:
         # Another directory at the same path must not be recorded as the archive.
@@ -331,8 +324,12 @@ class ArchiveMonitor:
         self._scrub_head, self._scrub_time = result.next_head, time.monotonic() + result.pause_seconds
 
     async def _repair_block(self, archive: LedgerArchive, head: LedgerHead) -> ScrubResult:
+        record, config = self._session.record, self._settings.config
+        claim = create_claim(self._settings, record.incarnation)
         # This also proves that the location is still the archive, before anything is written to it.
-        repaired_count = await archive.repair_identity(self._session.record, get_id_rules(self._settings.config))
+        repaired_count = await archive.repair_identity(
+            record.marker, claim, get_id_rules(config), get_shard_layout(config)
+        )
         result = await scrub_block(self._client.ledger, archive, head)
         if repaired_count := repaired_count + result.repaired_count:
             logger.warning("the ledger archive had lost %d item(s), and was repaired from the ledger", repaired_count)

@@ -13,11 +13,8 @@ from expunge.errors import UnavailableError
 from expunge.protocol import Request
 from expunge.services.controller.archive_client import ArchiveClient
 from expunge.storage.archive.ledger_archive import ArchiveRecord
-from expunge.storage.archive.search import (
-    ABSENT_ARCHIVE_MESSAGE,
-    create_archive_record,
-    open_location,
-)
+from expunge.storage.archive.records import create_archive_record
+from expunge.storage.archive.search import ABSENT_ARCHIVE_MESSAGE, find_marked_archive, relocate_record
 from expunge.storage.quorum_view import open_quorum_view
 from expunge.transport.quorum import gather_quorum
 from expunge.transport.rpc import RpcPool
@@ -40,7 +37,7 @@ async def probe_archive_write(settings: ProcessSettings, request: ProbeArchiveWr
     """Raise UnavailableError unless this controller could continue the archive as the leader."""
     if (configured := create_archive_record(settings)).location != request.record.location:
         raise UnavailableError(f"the configured ledger archive is not {request.record.location}")
-    archive = await open_location(settings, configured).find_archive(request.record)
+    archive = await find_marked_archive(settings, relocate_record(request.record, configured))
     if archive is None or archive.last_sequence < request.sequence or archive.version < request.version:
         raise UnavailableError(ABSENT_ARCHIVE_MESSAGE)
     await archive.write_probe()
@@ -60,8 +57,8 @@ async def _is_failure_local(client: ArchiveClient, progress: ArchiveProgress, po
     settings = client.settings
     peers = [node for node in open_quorum_view(settings).get_quorum().members if node.name != settings.node.name]
     try:
-        record, _ = await client.read_record()
-        if record is None:
+        record = await client.read_record()
+        if record is None or not record.is_written():
             return False
         request = ProbeArchiveWrite(record, progress.sequence, progress.version)
         await gather_quorum(

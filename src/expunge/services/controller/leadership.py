@@ -117,6 +117,9 @@ class Leadership:
                 _send_reply(reply)
             await asyncio.gather(*self._tasks, return_exceptions=True)
 
+    def step_down(self, error: ExpungeError) -> None:
+        self._end_term(error)
+
     def handle_request(self, request: protocol.Request[Any]) -> Awaitable[Any]:
         if self._term_end.done():
             raise NotLeaderError("this controller has stopped leading")

@@ -21,9 +21,8 @@ from expunge.recovery.execution import PlanExecutor
 from expunge.recovery.ledger_copies import LedgerCopies
 from expunge.recovery.plan import plan_recovery
 from expunge.services.controller.archive_client import ArchiveClient, RollbackSuspectedError, is_archive_on_chain
-from expunge.services.controller.archive_hosts import record_archive_host
+from expunge.services.controller.incarnation import claim_archives
 from expunge.services.controller.object_inventory import collect_inventory
-from expunge.services.controller.unnamed_archives import check_replacements, check_unnamed_archives
 from expunge.services.controller.version_reservation import VersionReservation, plan_reservation
 from expunge.services.identity import create_identity
 from expunge.storage.archive.ledger_archive import LedgerArchive
@@ -45,7 +44,7 @@ async def _read_archived_statuses(state: OldState, search: ArchiveSearch) -> lis
     return [
         details.status
         for archive in search.archives
-        if archive.is_own and sequences
+        if sequences
         async for page in archive.iterate_erasures(min(sequences), max(sequences))
         for details in page
     ]
@@ -78,10 +77,11 @@ class RollbackGuard:
         if not self.is_at_rest and not self.suspects_rollback:
             return position
         # The archives are read before the position is confirmed, so they cannot be ahead merely of an outdated read.
-        search = await self.archive_client.find_archives()
-        if search.error:
-            with self._apply_override(), self._report_archive_errors():
-                raise UnavailableError(search.error)
+        search = await self._find_archives()
+        with self._report_archive_errors():
+            is_search_outdated = await claim_archives(self.archive_client, search, self.is_at_rest)
+        if is_search_outdated:
+            search = await self._find_archives()
         log = CommitLog(self._store, position)
         await log.read_state()
         if await read_position(self._store) != position:
@@ -89,15 +89,6 @@ class RollbackGuard:
         state = OldState(self._settings.config, log.state, position.commit_number)
         if not log.state:
             await self._check_id_rules(search)
-        else:
-            with self._apply_override(), self._report_archive_errors():
-                await check_unnamed_archives(
-                    self.archive_client, search, state.version_history.version, state.header.ledger_head
-                )
-        with self._apply_override(), self._report_archive_errors():
-            await check_replacements(self.archive_client, search, state)
-        with self._apply_override(), self._report_archive_errors():
-            await record_archive_host(self._settings, search, state)
         # The evidence includes the whole ledger, so it is collected only if the ends of the chains differ.
         if search.error or not await self._is_state_current(state, search):
             state = await self._recover_cluster(log, leader_id, state, search)
@@ -105,6 +96,13 @@ class RollbackGuard:
         self.suspects_rollback = False
         self.is_at_rest = self._unreserved_archive is not None
         return log.position
+
+    async def _find_archives(self) -> ArchiveSearch:
+        search = await self.archive_client.find_archives()
+        if search.error:
+            with self._apply_override(), self._report_archive_errors():
+                raise UnavailableError(search.error)
+        return search
 
     async def record_takeover(self) -> None:
         """Call this between a takeover and the first commit of its term.
@@ -118,7 +116,7 @@ class RollbackGuard:
 
     async def _prepare_archive(self, state: OldState, search: ArchiveSearch) -> None:
         version = state.version_history.version
-        merged_heads = [archive.head for archive in search.archives if archive.is_own]
+        merged_heads = [archive.head for archive in search.archives]
         with self._report_archive_errors():
             reservation = await plan_reservation(version, search.archives)
             self.archived_statuses = await _read_archived_statuses(state, search)
@@ -179,15 +177,8 @@ class RollbackGuard:
         return state
 
     async def _collect_evidence(self, copies: LedgerCopies, state: OldState, search: ArchiveSearch) -> Evidence:
-        archives, head = [], state.header.ledger_head
-        for archive in search.archives:
-            with self._report_archive_errors():
-                contents = await copies.read_archive(archive)
-            # A copy of a cluster follows its original only until it has an entry of its own.
-            if archive.is_own or head == LedgerHead() or head in contents.ledger.entries:
-                archives.append(contents)
-            else:
-                logger.warning("this cluster has diverged from its original, whose ledger archive is ignored")
+        with self._report_archive_errors():
+            archives = [await copies.read_archive(archive, is_own=True) for archive in search.archives]
         evidence = Evidence(
             config=self._settings.config,
             unix_time=time.time(),

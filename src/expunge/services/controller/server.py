@@ -16,11 +16,12 @@ import msgspec
 from expunge import formats, protocol
 from expunge.config import ProcessSettings
 from expunge.control.leader.term import MAX_COMMIT_SECONDS
-from expunge.errors import ExpungeError, NotLeaderError, RolledBackError, UnavailableError
+from expunge.errors import ClusterReplacedError, ExpungeError, NotLeaderError, RolledBackError, UnavailableError
 from expunge.services.controller.archive_client import RollbackSuspectedError
 from expunge.services.controller.archive_monitor import ArchiveVerifier, VerifyArchiveAccess
 from expunge.services.controller.archive_probe import ProbeArchiveWrite, probe_archive_write
 from expunge.services.controller.connection_probe import ConnectionProbe
+from expunge.services.controller.incarnation import ReplacementMonitor
 from expunge.services.controller.leadership import Leadership, ResignationError
 from expunge.services.controller.quorum_driver import QuorumDriver
 from expunge.services.controller.quorum_probe import QuorumProbe
@@ -34,6 +35,7 @@ from expunge.services.identity import (
     describe_object_store,
 )
 from expunge.services.store.concurrency import run_until_stopped
+from expunge.storage.archive.claims import create_replaced_error
 from expunge.storage.ledger.client import Ledger
 from expunge.storage.metadata.backends import open_metadata_store
 from expunge.storage.metadata.commit_log import (
@@ -76,6 +78,7 @@ class Controller:
         self._log: CommitLog | None = None
         self._leadership: Leadership | None = None
         self._guard = RollbackGuard(settings, pool, self._store, self._ledger)
+        self._replacements = ReplacementMonitor(self._guard.archive_client, lambda: self._guard.is_at_rest)
         # Why this controller last refused to lead. Callers get it in place of NotLeaderError.
         self._refusal: RolledBackError | None = None
 
@@ -97,6 +100,8 @@ class Controller:
         return self._get_leadership().answer_standby(request)
 
     def _get_leadership(self) -> Leadership:
+        if self._replacements.replacement:
+            raise create_replaced_error(self._replacements.replacement)
         if self._leadership is not None:
             return self._leadership
         if self._refusal is not None:
@@ -130,6 +135,16 @@ class Controller:
             finally:
                 self._leadership = None
             await asyncio.sleep(POLL_SECONDS)
+
+    async def watch_claims(self) -> None:
+        """The grantors stop their grants when a poll gets the refusal."""
+
+        def refuse_requests(error: ClusterReplacedError) -> None:
+            self._refusal = error
+            if self._leadership is not None:
+                self._leadership.step_down(error)
+
+        await self._replacements.run_checks(refuse_requests)
 
     def _create_standby(self) -> Standby:
         tombstone_key = bytes.fromhex(self._settings.secrets.tombstone_key)
@@ -182,6 +197,7 @@ class Controller:
         """Return the position from which this controller may take over, or raise RolledBackError."""
         await confirm_position(self._store, position)
         try:
+            await self._replacements.check_replacement()
             await self._check_rollback(position)
             await self._check_identity()
             position = await self._guard.check_state(position, self._create_leader_id())
@@ -247,7 +263,11 @@ async def run_controller(settings: ProcessSettings, stop: asyncio.Event) -> None
     server = RpcServer(settings.secrets.list_accepted_values("internal_token"), tls, handlers)
     await server.start(settings.node.host, settings.node.get_port("controller"))
     await run_until_stopped(
-        stop, controller.run_elections(), controller.probe.run_probes(), controller.connection_probe.run_probes()
+        stop,
+        controller.run_elections(),
+        controller.watch_claims(),
+        controller.probe.run_probes(),
+        controller.connection_probe.run_probes(),
     )
     await controller.close()
     await server.close()

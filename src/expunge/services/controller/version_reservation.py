@@ -5,6 +5,7 @@ still be rolled back. The archive therefore also holds the first version of the 
 The next start skips RESERVED_VERSION_COUNT numbers beyond both. A running leader needs no further write.
 """
 
+from collections.abc import Iterable
 from dataclasses import dataclass
 
 from expunge.errors import RolledBackError
@@ -27,9 +28,9 @@ class VersionReservation:
         return self.first_version > self.stored_version
 
 
-async def plan_reservation(stored_version: int, archives: list[LedgerArchive]) -> VersionReservation:
+async def plan_reservation(stored_version: int, archives: Iterable[LedgerArchive]) -> VersionReservation:
     epoch = stored_version >> EPOCH_SHIFT
-    reserved_versions = [await archive.read_reservation() for archive in archives if archive.is_own]
+    reserved_versions = [await archive.read_reservation() for archive in archives]
     reserved_versions = [version for version in reserved_versions if version and version >> EPOCH_SHIFT == epoch]
     if not reserved_versions and stored_version == (epoch << EPOCH_SHIFT) + 1:
         return VersionReservation(stored_version, stored_version)  # No leader has run in this epoch.

@@ -1,22 +1,20 @@
 """The ledger archive: committed entries, finished erasures and the highest version, outside the nodes' disks.
 
-One location holds the archives of any number of clusters, and of their copies:
+One location holds the archives of any number of clusters. Each is the directory KEY/CLUSTER_ID, where KEY is a hash of
+the tombstone key. `old_archives.py` finds those that an earlier release created. In that directory:
 
-    CLUSTER/owners/ID                                                 the Owner of archive ID, as JSON
-    CLUSTER/ID/markers/MARKER                                         empty; identifies this directory or bucket
-    CLUSTER/ID/settings/id-rules                                      the IdRules of the tombstones, as JSON
-    CLUSTER/ID/settings/disks                                         the disk list of `control/nodes/`, as JSON
-    CLUSTER/ID/settings/host-name                                     see `read_host_name`, as JSON
-    CLUSTER/ID/settings/probe                                         never read; shows that a member can write
-    CLUSTER/ID/settings/successor                                     after a move, the next ArchiveRecord, as JSON
-    CLUSTER/ID/watermarks/GENERATION_SEQUENCE_VERSION                 empty; the search for the head starts here
-    CLUSTER/ID/changes/CHANGE_NUMBER                                  empty; see `HeaderRecord.change_number`
-    CLUSTER/ID/reservations/VERSION                                   empty; the first version of the last start
-    CLUSTER/ID/GENERATION_entries_BLOCK/FIRST_LAST_DIGEST_VERSION     the entries with sequences FIRST to LAST
-    CLUSTER/ID/GENERATION_erasures_BLOCK/DIGEST                       records of erasures, one for each state
-    KEY/layouts/CLUSTER                                               the ShardLayout of those archives, as JSON
-
-CLUSTER is a hash of the tombstone key and the shard layout, and KEY one of the key alone.
+    claims/NUMBER_TOKEN                                    see `claims.py`
+    markers/MARKER                                         empty; identifies this directory or bucket
+    settings/id-rules                                      the IdRules of the tombstones, as JSON
+    settings/layout                                        the ShardLayout of the entries, as JSON
+    settings/disks                                         the disk list of `control/nodes/`, as JSON
+    settings/probe                                         never read; shows that a member can write
+    settings/successor                                     after a move, the next ArchiveRecord, as JSON
+    watermarks/GENERATION_SEQUENCE_VERSION                 empty; the search for the head starts here
+    changes/CHANGE_NUMBER                                  empty; see `HeaderRecord.change_number`
+    reservations/VERSION                                   empty; the first version of the last start
+    GENERATION_entries_BLOCK/FIRST_LAST_DIGEST_VERSION     the entries with sequences FIRST to LAST
+    GENERATION_erasures_BLOCK/DIGEST                       records of erasures, one for each state
 
 Invariants:
 - The name of an entry or erasure file determines its content, so a deposed leader that still writes cannot remove or
@@ -40,11 +38,12 @@ from expunge.control.nodes.membership import MemberRecord
 from expunge.errors import InvariantError, UnavailableError
 from expunge.format_versions import LEDGER_ARCHIVE_FORMAT
 from expunge.formats import ErasureDetails, LedgerHead, Message
+from expunge.identity.claims import Claim, Incarnation
 from expunge.storage.archive.backends import ArchiveFiles
+from expunge.storage.archive.claims import ClaimDirectory
 from expunge.storage.ledger.client import get_entry_head, get_parent_head, get_record_order, paginate_erasures
 from expunge.storage.ledger.protocol import LedgerItem
 from expunge.storage.objects.interface import compute_digest
-from expunge.storage.owner import Owner
 
 Value = TypeVar("Value")
 
@@ -52,24 +51,33 @@ Value = TypeVar("Value")
 ARCHIVE_KEY = "archive"
 SEQUENCES_PER_BLOCK = 1000
 _FIRST_GENERATION = "000000"
-_OWNERS_DIRECTORY = "owners"
-_LAYOUTS_DIRECTORY = "layouts"
 _DISK_LIST_NAME = "disks"
-_HOST_SETTING_NAME = "host-name"
 _ID_RULES_NAME = "id-rules"
+_LAYOUT_NAME = "layout"
 _SUCCESSOR_NAME = "successor"
 _CONCURRENT_READ_COUNT = 16
 # A block with fewer files was back-filled, or consists of a few waves, and gains nothing from a compaction.
 _MIN_COMPACTED_FILE_COUNT = 8
 
 
-class ArchiveRecord(Message, frozen=True):
-    """Names the archive that a cluster writes. With it, a lost archive can be told from one that never existed."""
+class OldOwner(msgspec.Struct, frozen=True, omit_defaults=True):
+    """Where a cluster of a release before 0.8.0 ran."""
 
-    # A path, the URL of `bucket`, or "none".
+    # Sorted: "HOST:BASE_PORT" of each member of the quorum, or the path of the data directory of `expunge up`.
+    locations: tuple[str, ...]
+    generation: int = 0
+    # Under `expunge up`, since release 0.4.0.
+    host_name: str = ""
+
+
+class ArchiveRecord(Message, frozen=True):
+    """A cluster's identity, and the archive that it writes. A lost archive thus differs from one that never existed."""
+
+    # A path, or the URL of `bucket`. Before release 0.8.0, also "none".
     location: str
-    owner: Owner
-    # The random name of a file in the archive, which identifies it wherever its cluster runs. Empty in release 0.2.0.
+    # Set if a release before 0.8.0 has recorded `location` and `marker`.
+    old_owner: OldOwner | None = None
+    # The random name of a file in the archive. Empty until the archive has the whole chain, and in release 0.2.0.
     marker: str = ""
     # Without its static keys.
     bucket: S3Config | None = None
@@ -77,6 +85,13 @@ class ArchiveRecord(Message, frozen=True):
     is_default: bool = False
     # The earlier archives in which no pointer to a later one could be written yet.
     predecessors: tuple["ArchiveRecord", ...] = ()
+    # None before release 0.8.0.
+    cluster_id: str | None = None
+    incarnation: Incarnation = Incarnation()
+
+    def is_written(self) -> bool:
+        """Return whether the archive must exist."""
+        return bool(self.marker or self.old_owner)
 
 
 class IdRules(msgspec.Struct, frozen=True):
@@ -130,13 +145,10 @@ def get_block_index(sequence: int) -> int:
 class LedgerArchive:
     """One cluster's archive. Every method raises UnavailableError if it is unreachable."""
 
-    def __init__(self, files: ArchiveFiles, archive_id: str, owner: Owner) -> None:
+    def __init__(self, files: ArchiveFiles, directory: str) -> None:
         self._files = files
-        self.id = archive_id
-        self.owner = owner
-        self._owner_lock = asyncio.Lock()
-        # False for the archive of the cluster from which this one was copied.
-        self.is_own = True
+        self.id = directory
+        self.claims = ClaimDirectory(files, f"{directory}/claims")
         self._watermark_lock = asyncio.Lock()
         self._generation = _FIRST_GENERATION
         self._watermark_names: list[str] = []
@@ -156,6 +168,11 @@ class LedgerArchive:
     def last_sequence(self) -> int:
         """The highest sequence that was archived. It is above `head.sequence` if the last entries are lost."""
         return max(self.head.sequence, self._watermark_sequence)
+
+    @property
+    def exists(self) -> bool:
+        """Whether `load_position` has found a file."""
+        return bool(self._watermark_names or self.head.sequence)
 
     async def load_position(self) -> None:
         """Set `head`, `version` and `change_number`, from file names alone."""
@@ -184,10 +201,18 @@ class LedgerArchive:
 
     # Identity
 
-    async def write_owner(self, owner: Owner) -> None:
-        async with self._owner_lock:
-            await self._files.write_file(f"{_OWNERS_DIRECTORY}/{self.id}", msgspec.json.encode(owner))
-            self.owner = owner
+    async def create_directory(self) -> None:
+        """Several processes may call this at once."""
+        await self._files.create_directory(self.id)
+        await self.write_watermark(0)
+
+    async def read_claim(self) -> Claim | None:
+        """Return the highest claim."""
+        return await self.claims.find_replacement(Incarnation())
+
+    async def write_link(self) -> int:
+        """Let the cluster id lead to this directory, and return the number of files written. See `OldArchive`."""
+        return 0
 
     async def write_marker(self, marker: str) -> None:
         await self._files.write_file(f"{self.id}/markers/{marker}", b"")
@@ -203,12 +228,11 @@ class LedgerArchive:
         """The file has content, so that the write fails on a full disk too."""
         await self._files.write_file(self._get_setting_key("probe"), b"true")
 
-    async def read_host_name(self) -> str:
-        """Return the machine of the last start of `expunge up`. Unlike `owner`, no running leader overwrites it."""
-        return await self._read_setting(_HOST_SETTING_NAME, str) or self.owner.host_name
+    async def read_layout(self) -> ShardLayout | None:
+        return await self._read_setting(_LAYOUT_NAME, ShardLayout)
 
-    async def write_host_name(self, host_name: str) -> None:
-        await self._files.write_file(self._get_setting_key(_HOST_SETTING_NAME), msgspec.json.encode(host_name))
+    async def write_layout(self, layout: ShardLayout) -> None:
+        await self._files.write_file(self._get_setting_key(_LAYOUT_NAME), msgspec.json.encode(layout))
 
     async def read_id_rules(self) -> IdRules | None:
         """Return None for an archive of release 0.2.0."""
@@ -233,10 +257,6 @@ class LedgerArchive:
     async def read_reservation(self) -> int:
         """Return the highest version that was passed to `write_reservation`, or 0."""
         return max(await self._list_numbers("reservations"), default=0)
-
-    async def read_first_version(self) -> int:
-        """Return the lowest version that was archived with an entry, or `version` if there is no entry."""
-        return min((file.version for file in await self._list_entry_files(0)), default=self.version)
 
     async def iterate_intact_entries(self) -> AsyncIterator[list[LedgerItem]]:
         """Yield pages of all entries in descending order. They skip those of missing or damaged files."""
@@ -287,12 +307,12 @@ class LedgerArchive:
         entries, file_count = {get_entry_head(item): item for item in items}, len(entry_names) + len(erasure_names)
         return ArchiveBlock(entries, erasures, file_count, damaged_keys + damaged_erasure_keys)
 
-    async def repair_identity(self, record: ArchiveRecord, id_rules: IdRules) -> int:
+    async def repair_identity(self, marker: str, claim: Claim, id_rules: IdRules, layout: ShardLayout) -> int:
         """Write the files that belong to no block again if they are missing or damaged, and return their number."""
-        await self.check_marker(record.marker)  # Another directory may be mounted now.
-        async with self._owner_lock:
-            repaired_count = await self._repair_file(f"{_OWNERS_DIRECTORY}/{self.id}", msgspec.json.encode(self.owner))
-        repaired_count += await self._repair_file(self._get_setting_key(_ID_RULES_NAME), msgspec.json.encode(id_rules))
+        await self.check_marker(marker)  # Another directory may be mounted now.
+        repaired_count = await self.write_link() + await self.claims.repair_claim(claim)
+        for name, value in ((_ID_RULES_NAME, id_rules), (_LAYOUT_NAME, layout)):
+            repaired_count += await self._repair_file(self._get_setting_key(name), msgspec.json.encode(value))
         if not await self._files.list_names(f"{self.id}/watermarks"):
             await self.write_watermark(self.version)
             repaired_count += 1
@@ -390,7 +410,7 @@ class LedgerArchive:
 
         `branch_digest` identifies that chain, so that the files of an interrupted attempt cannot mix with another's.
         """
-        successor = LedgerArchive(self._files, self.id, self.owner)
+        successor = LedgerArchive(self._files, self.id)
         successor._generation = f"{int(self._generation.partition('-')[0]) + 1:06d}-{branch_digest[:8].hex()}"
         successor._watermark_names, successor.version = self._watermark_names, self.version
         return successor
@@ -404,7 +424,7 @@ class LedgerArchive:
     async def _read_setting(self, name: str, value_type: type[Value]) -> Value | None:
         if name not in await self._files.list_names(f"{self.id}/settings"):
             return None
-        return await _read_json(self._files, self._get_setting_key(name), value_type)
+        return await read_json(self._files, self._get_setting_key(name), value_type)
 
     async def _repair_file(self, key: str, data: bytes) -> int:
         """Return the number of files that were written."""
@@ -463,77 +483,8 @@ def _decode_file(key: str, data: bytes, value_type: type[Value]) -> list[Value] 
     return None
 
 
-async def _read_json(files: ArchiveFiles, key: str, value_type: type[Value]) -> Value:
+async def read_json(files: ArchiveFiles, key: str, value_type: type[Value]) -> Value:
     try:
         return msgspec.json.decode(await files.read_file(key), type=value_type)
     except msgspec.DecodeError as error:
         raise UnavailableError(f"the file {key} is damaged: {error}") from error
-
-
-class ArchiveLocation:
-    """The archives in one directory or bucket of one cluster and of its copies."""
-
-    def __init__(self, files: ArchiveFiles) -> None:
-        self._files = files
-
-    async def read_owners(self) -> dict[str, Owner]:
-        """Return the owners by archive id."""
-        archive_ids = sorted(await self._files.list_names(_OWNERS_DIRECTORY))
-        return {archive_id: await self._read_owner(archive_id) for archive_id in archive_ids}
-
-    async def open_archive(self, archive_id: str, owner: Owner) -> LedgerArchive:
-        archive = LedgerArchive(self._files, archive_id, owner)
-        await archive.load_position()
-        return archive
-
-    async def find_archive(self, record: ArchiveRecord) -> LedgerArchive | None:
-        """Return the archive that `record` names, whoever owns it now."""
-        owners = await self.read_owners()
-        if record.marker:
-            for archive_id in sorted(owners, key=lambda archive_id: owners[archive_id] != record.owner):
-                if await LedgerArchive(self._files, archive_id, owners[archive_id]).has_marker(record.marker):
-                    return await self.open_archive(archive_id, owners[archive_id])
-            return None
-        # Release 0.2.0 recorded only its addresses. An archive's id is derived from those at which it was created.
-        ranks = {
-            archive_id: (
-                archive_id.startswith(record.owner.compute_id()) + (locations == record.owner.locations),
-                len(set(locations).intersection(record.owner.locations)),
-            )
-            for archive_id, owner in owners.items()
-            if (locations := owner.get_legacy_locations())
-        }
-        best_id = max((name for name, rank in ranks.items() if any(rank)), key=ranks.__getitem__, default=None)
-        return await self.open_archive(best_id, owners[best_id]) if best_id else None
-
-    async def create_archive(self, owner: Owner) -> LedgerArchive:
-        """Several controllers may call this at once, and get the same archive."""
-        owners = await self.read_owners()
-        # A cluster that was created at these addresses keeps its id when it moves away from them.
-        candidate_ids = (f"{owner.compute_id()}-{index}" for index in itertools.count())
-        archive_id = next(archive_id for archive_id in candidate_ids if owners.get(archive_id, owner) == owner)
-        if archive_id not in owners:
-            archive = LedgerArchive(self._files, archive_id, owner)
-            await self._files.create_directory(archive_id)
-            await archive.write_watermark(0)
-            await archive.write_owner(owner)
-        return await self.open_archive(archive_id, owner)
-
-    async def _read_owner(self, archive_id: str) -> Owner:
-        return await _read_json(self._files, f"{_OWNERS_DIRECTORY}/{archive_id}", Owner)
-
-
-class LayoutIndex:
-    """The shard layouts for which a directory or bucket has archives of one tombstone key."""
-
-    def __init__(self, files: ArchiveFiles) -> None:
-        self._files = files
-
-    async def read_layouts(self) -> list[ShardLayout]:
-        names = sorted(await self._files.list_names(_LAYOUTS_DIRECTORY))
-        return [await _read_json(self._files, f"{_LAYOUTS_DIRECTORY}/{name}", ShardLayout) for name in names]
-
-    async def add_layout(self, name: str, layout: ShardLayout) -> None:
-        if name not in await self._files.list_names(_LAYOUTS_DIRECTORY):
-            await self._files.create_directory(_LAYOUTS_DIRECTORY)
-            await self._files.write_file(f"{_LAYOUTS_DIRECTORY}/{name}", msgspec.json.encode(layout))

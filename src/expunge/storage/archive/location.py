@@ -1,12 +1,16 @@
-"""Where a cluster runs, as its claims record it."""
+"""The local claim of a process: its cluster id, and where its cluster runs."""
 
 import socket
 from collections.abc import Iterable
 from pathlib import Path
 
 from expunge.config import NodeConfig, ProcessSettings
-from expunge.identity.claims import Location
+from expunge.identity.claims import Claim, Incarnation, Location
 from expunge.storage.quorum_view import open_quorum_view
+
+
+def create_claim(settings: ProcessSettings, incarnation: Incarnation) -> Claim:
+    return Claim(settings.cluster_id, incarnation, read_location(settings), settings.config.serving.lease_seconds)
 
 
 def read_location(settings: ProcessSettings) -> Location:
@@ -21,6 +25,15 @@ def read_location(settings: ProcessSettings) -> Location:
 def create_directory_location(data_directory: Path) -> Location:
     """Return the location of a cluster of `expunge up`."""
     return Location((f"{socket.gethostname()}:{data_directory.resolve()}",))
+
+
+def describe_other_location(cluster_id: str, location: Location) -> str:
+    """Return the message for the verdict ELSEWHERE."""
+    return (
+        f'the cluster "{cluster_id}" last ran at {location.describe_members()}. If it has stopped there and continues'
+        " here, start once with --moved. For a copy, run `expunge restore --copy`. For another cluster with the same"
+        " secrets, set another [cluster] id"
+    )
 
 
 def _list_addresses(nodes: Iterable[NodeConfig]) -> tuple[str, ...]:

@@ -1,4 +1,4 @@
-"""Restores a backup as a second cluster beside the running one, by "Rehearsing a restore" in docs/backup.md."""
+"""Restores a backup as a second cluster beside the running one, as docs/operating/test-restore.md describes."""
 
 import asyncio
 import shutil
@@ -21,11 +21,10 @@ from faults.restore import select_backup
 
 
 @asynccontextmanager
-async def rehearse_restore(target: Target) -> AsyncIterator[str]:
+async def restore_copy(target: Target) -> AsyncIterator[str]:
     """The copy erases the retained users, whose records the checker requires in the original."""
     cluster, backup = target.cluster, await select_backup(target)
-    # At the path of an earlier copy, a restore would apply the erasures in that copy's ledger archive.
-    directory = cluster.run_directory / f"rehearsal-{time.monotonic_ns()}"
+    directory = cluster.run_directory / f"copy-{time.monotonic_ns()}"
     data_directory = directory / "data"
     data_directory.mkdir(parents=True)
     shutil.copy(cluster.run_directory / "secrets.json", data_directory)
@@ -34,7 +33,7 @@ async def rehearse_restore(target: Target) -> AsyncIterator[str]:
     node_count = target.generator.choice([1, 1, 3])
     with ExitStack() as ports:
         arguments = ["restore", "--backup", backup.directory, "--data-directory", data_directory, "--allow-lost-ledger"]
-        arguments += ["--base-port", reserve_ports(node_count, ports), "--nodes", node_count]
+        arguments += ["--copy", "--base-port", reserve_ports(node_count, ports), "--nodes", node_count]
         # The restore also applies the erasures in the original's ledger archive.
         erased_before = time.monotonic() if has_config or not cluster.bucket else backup.started_at
         if has_config:
@@ -46,7 +45,7 @@ async def rehearse_restore(target: Target) -> AsyncIterator[str]:
             await client.wait_until_settled()
             texts = [text for _, _, text, _ in await export_rows(client)]
             times = {"ingested_before": backup.started_at, "erased_before": erased_before, "ended_at": time.monotonic()}
-            target.history.add_event(RecordListing(source="a rehearsal", texts=texts, **times))
+            target.history.add_event(RecordListing(source="a copy", texts=texts, **times))
             retained_user_ids = [record.user_id for record in target.workload.records if record.kind == "retained"]
             await client.erase(retained_user_ids, wait="purged")
             await run_command(["audit", "--data-directory", data_directory], variables)
@@ -58,7 +57,7 @@ async def rehearse_restore(target: Target) -> AsyncIterator[str]:
 
 async def _restore_with_config(cluster: Cluster, arguments: list[object], variables: dict[str, str]) -> None:
     # Beside the original file, its relative paths name the same secrets and the same ledger archive.
-    config_path = cluster.config_path.with_name("rehearsal.toml")
+    config_path = cluster.config_path.with_name("copy.toml")
     config_text = cluster.config_path.read_text().partition("[[cluster.nodes]]")[0]
     config_path.write_text(config_text)
     arguments = [*arguments, "--config", config_path]
@@ -69,8 +68,8 @@ async def _restore_with_config(cluster: Cluster, arguments: list[object], variab
             if "another etcd_prefix" not in str(error):
                 raise
         else:
-            raise CommandError("a rehearsal was restored into the original's etcd_prefix")
-        config_path.write_text(f'{config_text}etcd_prefix = "/rehearsal-{time.monotonic_ns()}/"\n')
+            raise CommandError("a copy was restored into the original's etcd_prefix")
+        config_path.write_text(f'{config_text}etcd_prefix = "/copy-{time.monotonic_ns()}/"\n')
     else:
         arguments += ["--metadata", "sqlite"]
     await run_command(arguments, variables)
@@ -94,7 +93,7 @@ async def _run_copy(cluster: Cluster, data_directory: Path, variables: dict[str,
         except asyncio.IncompleteReadError as error:
             output = error.partial
         if b"gateway_urls" not in output:
-            raise CommandError(f"`expunge up` failed in a rehearsal: {output.decode()} {log_path.read_text()}")
+            raise CommandError(f"`expunge up` failed in a copy: {output.decode()} {log_path.read_text()}")
         async with AsyncClient(msgspec.json.decode(output)["gateway_urls"], cluster.secrets.token) as client:
             yield client
     finally:

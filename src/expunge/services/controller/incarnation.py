@@ -1,0 +1,102 @@
+"""A controller's part in the cluster's identity: the claim at a start, and the periodic check for a replacement."""
+
+import asyncio
+import contextlib
+from collections.abc import Callable
+
+from msgspec import msgpack
+
+from expunge.errors import ClusterReplacedError, IdentityConflictError, UnavailableError
+from expunge.identity.claims import Claim, is_replaced, plan_start
+from expunge.services.controller.archive_client import ArchiveClient
+from expunge.storage.archive.claims import CHECK_PAUSE_SECONDS, create_replaced_error, take_over
+from expunge.storage.archive.ledger_archive import LedgerArchive
+from expunge.storage.archive.location import create_claim, describe_other_location
+from expunge.storage.archive.search import ArchiveSearch, find_archive
+from expunge.storage.ledger.protocol import create_item
+
+
+async def claim_archives(client: ArchiveClient, search: ArchiveSearch, is_at_rest: bool) -> bool:
+    """Give the ledger the incarnation as which the cluster leads. Return True if `search` is out of date then.
+
+    `search` is from `client.find_archives`, which has read the ledger's incarnation.
+    Raises ClusterReplacedError or IdentityConflictError, without a write, if the cluster may not lead.
+    """
+    settings = client.settings
+    if search.unchosen_archives:
+        raise IdentityConflictError(
+            f"these disks wrote the ledger archive {search.unchosen_archives[0].id}, and the cluster continues another."
+            " If they are a test restore, set [cluster] id. If they were replaced, delete them"
+        )
+    local, stored = create_claim(settings, client.incarnation), search.get_highest_claim()
+    if stored and is_replaced(local, stored, is_at_rest=is_at_rest):
+        raise create_replaced_error(stored)
+    claim = plan_start(local, stored, is_moved=settings.is_moved)
+    if stored and claim is None:
+        raise IdentityConflictError(describe_other_location(settings.cluster_id, stored.location))
+    if claim is None or claim.incarnation == local.incarnation:
+        return False
+    try:
+        archives = [await client.open_archive(), *search.archives]
+        for archive in archives:
+            await archive.write_link()
+        await take_over([archive.claims for archive in archives], claim)
+    except ClusterReplacedError:
+        raise
+    except UnavailableError:
+        # A first incarnation fences nothing, so the leader can write its claim later.
+        if claim.incarnation.number > 1 or not settings.skips_archive_check:
+            raise
+    await client.write_incarnation(claim.incarnation)
+    return claim.incarnation.number > 1
+
+
+class ReplacementMonitor:
+    """Runs in every controller, because the grantors grant leases without a leader too."""
+
+    def __init__(self, client: ArchiveClient, is_at_rest: Callable[[], bool]) -> None:
+        self._client = client
+        self._is_at_rest = is_at_rest
+        self._key = f"replaced/{client.settings.cluster_id}"
+        self._archive: LedgerArchive | None = None
+        # The incarnation does not change once the cluster has left its rest.
+        self._is_incarnation_final = False
+        # The claim that has replaced the running cluster.
+        self.replacement: Claim | None = None
+
+    async def check_replacement(self) -> None:
+        """Raise ClusterReplacedError if any controller has seen one. This does not depend on the archive."""
+        if self.replacement:
+            raise create_replaced_error(self.replacement)
+        for item in await self._client.ledger.read_items([self._key]):
+            replacement = msgpack.decode(item.value, type=Claim)
+            await self._client.read_record()
+            if replacement.incarnation > self._client.incarnation:
+                raise create_replaced_error(replacement)
+
+    async def run_checks(self, on_replaced: Callable[[ClusterReplacedError], None]) -> None:
+        """Run until cancelled."""
+        is_stored = False
+        while True:
+            with contextlib.suppress(UnavailableError):
+                if replacement := self.replacement or await self._find_replacement():
+                    on_replaced(create_replaced_error(replacement))
+                if self.replacement and not is_stored:
+                    item = create_item(self._key, self.replacement.incarnation.number, msgpack.encode(self.replacement))
+                    await self._client.ledger.merge_items([item])
+                    is_stored = True
+            await asyncio.sleep(CHECK_PAUSE_SECONDS)
+
+    async def _find_replacement(self) -> Claim | None:
+        client, is_at_rest = self._client, self._is_at_rest()
+        if not self._is_incarnation_final:
+            await client.read_record()
+            self._is_incarnation_final = not is_at_rest and client.incarnation.number > 0
+        local = create_claim(client.settings, client.incarnation)
+        self._archive = self._archive or await find_archive(client.settings, client.configured_record)
+        stored = await self._archive.claims.find_replacement(local.incarnation) if self._archive else None
+        if stored is None or not is_replaced(local, stored, is_at_rest=is_at_rest):
+            return None
+        if not is_at_rest:  # At rest, this node may have an outdated quorum, and so an outdated location.
+            self.replacement = stored
+        return stored

@@ -1,0 +1,133 @@
+"""The ledger archives that a release before 0.8.0 created. They stay in place, and a link gives one a cluster id.
+
+    LAYOUT/ID/...              an archive; LAYOUT is a hash of the tombstone key and the shard layout
+    LAYOUT/owners/ID           its OldOwner, as JSON
+    KEY/layouts/LAYOUT         that ShardLayout, as JSON; since release 0.4.0
+    KEY/_links/CLUSTER_ID      an _ArchiveLink, as JSON; written before the archive's first claim
+
+An original, its copies and its replacements each wrote one, and nothing in them says which is which. So the operator
+chooses among several, with `[cluster] migrated_archive_id`.
+"""
+
+import os
+import socket
+
+import msgspec
+
+from expunge.config import DEFAULT_CLUSTER_ID, FIRST_QUORUM_GENERATION, ProcessSettings
+from expunge.errors import IdentityConflictError
+from expunge.identity.claims import Claim, Incarnation, Location, judge_claim
+from expunge.storage.archive.backends import ArchiveFiles
+from expunge.storage.archive.ledger_archive import ArchiveRecord, LedgerArchive, OldOwner, ShardLayout, read_json
+from expunge.storage.archive.location import create_claim
+from expunge.storage.archive.records import describe_location, get_shard_layout, open_files
+
+# No cluster id starts with "_".
+_LINKS_DIRECTORY = "_links"
+_NO_ARCHIVE_ID = "none"
+
+
+class _ArchiveLink(msgspec.Struct, frozen=True):
+    layout: ShardLayout
+    archive_id: str
+    owner: OldOwner
+
+
+class OldArchive(LedgerArchive):
+    def __init__(self, settings: ProcessSettings, record: ArchiveRecord, link: _ArchiveLink) -> None:
+        super().__init__(open_files(settings, record, link.layout), link.archive_id)
+        self._key_files = open_files(settings, record)
+        self._cluster_id = settings.cluster_id
+        self.link = link
+
+    async def read_claim(self) -> Claim:
+        """Until the first claim, the owner record gives the location of incarnation 0."""
+        owner = self.link.owner
+        if os.path.isabs(path := owner.locations[0]):
+            location = Location((f"{owner.host_name or socket.gethostname()}:{path}",))
+        else:
+            location = Location(owner.locations, max(owner.generation, FIRST_QUORUM_GENERATION))
+        return await super().read_claim() or Claim(self._cluster_id, Incarnation(), location)
+
+    async def read_layout(self) -> ShardLayout:
+        return await super().read_layout() or self.link.layout
+
+    async def write_link(self) -> int:
+        if self._cluster_id in await self._key_files.list_names(_LINKS_DIRECTORY):
+            return 0
+        await self.write_layout(await self.read_layout())
+        await self._key_files.create_directory(_LINKS_DIRECTORY)
+        await self._key_files.write_file(f"{_LINKS_DIRECTORY}/{self._cluster_id}", msgspec.json.encode(self.link))
+        return 1
+
+
+async def find_old_archive(settings: ProcessSettings, record: ArchiveRecord) -> OldArchive | None:
+    """Return the old archive of `settings.cluster_id` at `record.location`. This writes nothing.
+
+    Raises IdentityConflictError if the operator must choose.
+    """
+    links = await _read_links(open_files(settings, record))
+    if link := links.get(settings.cluster_id):
+        return await _open_archive(settings, record, link)
+    archives = [archive for archive in await _list_archives(settings, record) if archive.link not in links.values()]
+    if settings.cluster_id != DEFAULT_CLUSTER_ID:  # An old copy that has been given an id keeps the archive it names.
+        return await _find_named_archive(archives, record)
+    chosen_id = settings.config.cluster.migrated_archive_id
+    if not archives or chosen_id == _NO_ARCHIVE_ID:
+        return None
+    if len(chosen_archives := [archive for archive in archives if archive.id == chosen_id]) == 1:
+        return chosen_archives[0]
+    # A start is judged by its location later. A restore may run anywhere.
+    verdict = judge_claim(create_claim(settings, Incarnation()), await archives[0].read_claim())
+    if len(archives) == 1 and (record.old_owner or verdict.permits_writes or not settings.is_restoring):
+        return archives[0]
+    descriptions = [await _describe_archive(archive) for archive in archives]
+    raise IdentityConflictError(
+        f"{describe_location(record)} has ledger archives that an earlier release wrote for these secrets:"
+        f" {'; '.join(descriptions)}. Which one did the cluster write last? That is its replacement's if it was"
+        " replaced, and never that of a test restore. Set [cluster] migrated_archive_id to that id, or to"
+        f' "{_NO_ARCHIVE_ID}". If this cluster is itself a test restore, set [cluster] id instead'
+    )
+
+
+async def find_named_archive(settings: ProcessSettings, record: ArchiveRecord) -> OldArchive | None:
+    """Return the archive that an old `record` names, even if the operator has chosen another."""
+    return await _find_named_archive(await _list_archives(settings, record), record)
+
+
+async def _find_named_archive(archives: list[OldArchive], record: ArchiveRecord) -> OldArchive | None:
+    for archive in archives if record.old_owner else ():
+        # Release 0.2.0 recorded only the addresses.
+        has_addresses = record.old_owner and record.old_owner.locations == archive.link.owner.locations
+        if await archive.has_marker(record.marker) if record.marker else has_addresses:
+            return archive
+    return None
+
+
+async def _read_links(files: ArchiveFiles) -> dict[str, _ArchiveLink]:
+    names = await files.list_names(_LINKS_DIRECTORY)
+    return {name: await read_json(files, f"{_LINKS_DIRECTORY}/{name}", _ArchiveLink) for name in names}
+
+
+async def _list_archives(settings: ProcessSettings, record: ArchiveRecord) -> list[OldArchive]:
+    key_files, archives = open_files(settings, record), []
+    layouts = [
+        await read_json(key_files, f"layouts/{name}", ShardLayout) for name in await key_files.list_names("layouts")
+    ]
+    for layout in dict.fromkeys([get_shard_layout(settings.config), *layouts]):
+        files = open_files(settings, record, layout)
+        for archive_id in sorted(await files.list_names("owners")):
+            link = _ArchiveLink(layout, archive_id, await read_json(files, f"owners/{archive_id}", OldOwner))
+            archives.append(await _open_archive(settings, record, link))
+    return archives
+
+
+async def _open_archive(settings: ProcessSettings, record: ArchiveRecord, link: _ArchiveLink) -> OldArchive:
+    archive = OldArchive(settings, record, link)
+    await archive.load_position()
+    return archive
+
+
+async def _describe_archive(archive: OldArchive) -> str:
+    location = (await archive.read_claim()).location.describe_members()
+    return f"{archive.id} (at {location}, with {archive.last_sequence:,} entries and version {archive.version})"

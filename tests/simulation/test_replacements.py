@@ -1,0 +1,51 @@
+"""Racing replacements under faults, and planted bugs that the simulation must find."""
+
+import secrets
+
+import pytest
+
+from expunge.services.controller import incarnation
+from expunge.services.controller.archive_client import ArchiveSession
+from expunge.storage.archive import claims, records
+from tests.simulation.checker import ViolationError
+from tests.simulation.replacements import ReplacementRun
+
+SEED_COUNT = 100
+
+
+async def do_nothing(*arguments):
+    pass
+
+
+# The attribute, its replacement, and the violation.
+PLANTED_BUGS = {
+    "no wait": (claims, "compute_retention_seconds", lambda seconds: 0, "stale prediction"),
+    "no wait for the lease": (claims, "compute_retention_seconds", lambda seconds: 6, "stale prediction"),
+    "no check after a write": (ArchiveSession, "_check_claims", do_nothing, "lost erasure"),
+    "rare periodic check": (incarnation, "CHECK_PAUSE_SECONDS", 20, "stale prediction"),
+}
+
+
+def run_seed(seed, monkeypatch):
+    run = ReplacementRun(seed)
+    monkeypatch.setattr(records, "_open_shared_files", run.open_files)
+    monkeypatch.setattr(secrets, "token_hex", lambda count: run.random.randbytes(count).hex())
+    run.run_scenario()
+    return run
+
+
+def test_racing_replacements_lose_no_erasure(monkeypatch):
+    race_count = 0
+    for seed in range(SEED_COUNT):
+        print(f"{seed=}")
+        numbers = [key.rpartition("/")[2][:6] for key in run_seed(seed, monkeypatch).files if "/claims/" in key]
+        race_count += len(set(numbers)) < len(numbers)
+    assert race_count > SEED_COUNT / 5
+
+
+@pytest.mark.parametrize(("owner", "name", "value", "expected_violation"), PLANTED_BUGS.values(), ids=PLANTED_BUGS)
+def test_planted_bug_is_found(monkeypatch, owner, name, value, expected_violation):
+    monkeypatch.setattr(owner, name, value)
+    with pytest.raises(ViolationError, match=expected_violation):
+        for seed in range(SEED_COUNT):
+            run_seed(seed, monkeypatch)
