@@ -4,7 +4,7 @@ import numpy as np
 import pyarrow as pa
 
 from expunge.catalog import DEFAULT_ENSEMBLE_ID
-from expunge.config import TrainingSpecification
+from expunge.config import EnsembleConfig, TrainingSpecification
 from expunge.data.objects.batches import encode_batch
 from expunge.data.records.json_limits import check_value_count
 from expunge.data.records.schema import get_input_field, validate_records
@@ -24,9 +24,8 @@ def compile_kernels(specification: TrainingSpecification) -> None:
     split_byte_planes(np.zeros(1, np.int64), np.empty((8, 1), np.uint8))
     ensemble = specification.ensemble
     value = [1.0] * ensemble.feature_count if ensemble.feature_count else "placeholder text"
-    # This id is valid for every id type.
-    record = {"user_id": "0" * 32, get_input_field(ensemble): value, "label": 1}
-    table = validate_records(pa.Table.from_pylist([record]), ensemble)
+    record = {"user_id": "placeholder", get_input_field(ensemble): value, "label": 1}
+    table = validate_records(pa.Table.from_pylist([record]), EnsembleConfig(feature_count=ensemble.feature_count))
     key = bytes(32)
     encode_batch(table, {DEFAULT_ENSEMBLE_ID: ensemble}, key, TombstoneIndex(key), 0)
 

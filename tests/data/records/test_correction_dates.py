@@ -4,8 +4,10 @@ import json
 from datetime import UTC, datetime
 
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
+from expunge.cli.commands.export import write_user_records
 from expunge.config import EnsembleConfig
 from expunge.data.records.arrow_records import decode_arrow_records
 from expunge.data.records.dates import KEEP_UNDATED_METADATA
@@ -31,6 +33,17 @@ def test_request_states_the_date_of_each_correction(entry_point, tmp_path):
 def test_metadata_of_an_arrow_stream_declares_its_nulls():
     table = pa.Table.from_pylist([CORRECTION], metadata=KEEP_UNDATED_METADATA)
     assert decode_arrow_records(encode_stream(table), EnsembleConfig())["created_at"].to_pylist() == [None]
+
+
+@pytest.mark.parametrize("has_undated_correction", [False, True])
+def test_parquet_export_that_has_lost_its_dates_is_refused(tmp_path, has_undated_correction):
+    dates = ["2024-02-01", "undated" if has_undated_correction else "2024-02-02"]
+    records = decode_records("json", [CORRECTION | {"created_at": date} for date in dates], tmp_path)
+    write_user_records(records, path := tmp_path / "user.parquet", ".parquet")
+    table = pq.read_table(path).drop_columns("created_at")
+    pq.write_table(table if has_undated_correction else table.append_column("created_at", pa.nulls(2)), path)
+    (block,) = read_blocks(path, EnsembleConfig(), RecordMapping(), is_ingest=True)
+    assert [row.field for row in block.rejected_rows] == ["created_at"] * 2
 
 
 def test_only_an_import_needs_the_dates_of_a_file(tmp_path):

@@ -8,7 +8,7 @@ from uuid import UUID
 import pyarrow as pa
 import pytest
 
-from expunge.cli.commands.check_ids import find_irregular_ids
+from expunge.cli.commands.check_ids import find_irregular_ids, read_user_ids
 from expunge.config import EnsembleConfig
 from expunge.data.records.json_records import decode_json_bodies
 from expunge.errors import InvalidInputError
@@ -95,7 +95,7 @@ def test_exact_ids_of_one_request_do_not_validate_another_request(field, rounded
 def test_check_ids_lists_stored_rounded_ids(stored_ids, expected):
     body = encode_stream(pa.table({"user_id": ["12", *stored_ids]}))
     client = SimpleNamespace(export_shard=lambda shard_index, output: output.write(body))
-    assert [item.user_id for item in find_irregular_ids(client, 0)] == expected
+    assert [item.user_id for item in find_irregular_ids(read_user_ids(client, 0), "auto", None)] == expected
 
 
 @pytest.mark.parametrize("entry_point", ENTRY_POINTS)

@@ -17,7 +17,7 @@ from expunge.cli.private_file import create_private_file
 from expunge.cli.user_results import write_csv
 from expunge.client.sync_client import Client
 from expunge.data.kernels.parallel import map_in_threads
-from expunge.data.records.dates import KEEP_UNDATED_METADATA, UNDATED
+from expunge.data.records.dates import DATED_EXPORT_METADATA, KEEP_UNDATED_METADATA, UNDATED
 from expunge.data.records.schema import REVISION_FIELD, add_revision_column, get_record_schema
 from expunge.data.records.spreadsheet_cells import APOSTROPHE_ESCAPE, ESCAPE_COLUMN
 from expunge.errors import InvalidInputError
@@ -56,13 +56,14 @@ def write_row_groups(file: BinaryIO, writer: pq.ParquetWriter) -> int:
 def write_user_records(table: pa.Table, path: Path, suffix: str) -> None:
     """Write `table` to `path`, in the format that `suffix` names."""
     table = add_revision_column(table)
-    if suffix not in USER_TEXT_SUFFIXES:
-        pq.write_table(table.replace_schema_metadata(KEEP_UNDATED_METADATA), path)
-        return
     rows = table.to_pylist()
-    for row in rows:
-        if row["revision"] and row["created_at"] is None:
-            row["created_at"] = UNDATED
+    undated_corrections = [row for row in rows if row["revision"] and row["created_at"] is None]
+    if suffix not in USER_TEXT_SUFFIXES:
+        metadata = KEEP_UNDATED_METADATA if undated_corrections else DATED_EXPORT_METADATA
+        pq.write_table(table.replace_schema_metadata(metadata), path)
+        return
+    for row in undated_corrections:
+        row["created_at"] = UNDATED
     if suffix == ".json":
         path.write_bytes(msgspec.json.format(msgspec.json.encode(rows)) + b"\n")
     elif suffix == ".jsonl":

@@ -15,8 +15,10 @@ from expunge.data.kernels.columns import get_microseconds, get_validity, is_stri
 
 # The `created_at` of a correction whose record has no date. Unlike a null, no serializer writes it for an unset field.
 UNDATED = "undated"
-# The schema metadata that says the same of every null in an Arrow stream or a Parquet file. Exports have it.
+# The schema metadata that says the same of every null in an Arrow stream or a Parquet file.
 KEEP_UNDATED_METADATA = {b"keep_undated": b"true"}
+# Each Parquet export has one of the two. This is for one without an undated correction.
+DATED_EXPORT_METADATA = {b"keep_undated": b"false"}
 CORRECTION_DATE_REASON = (
     "must be a date from 1970-01-02 on, because the revision is above 0 and the correction would otherwise never"
     f" expire; give the date of the corrected record, or the word {UNDATED} if it has none"
@@ -48,7 +50,7 @@ def parse_iso_timestamp(text: str) -> datetime:
 def describe_null_marker(text: str) -> str | None:
     """Return the reason for refusing the date `text` if it marks a missing value. No other text is ever quoted."""
     if (marker := text.strip()).lower() in (*NULL_SPELLINGS, *_OTHER_NULL_MARKERS):
-        return f'is "{marker}", a marker of a missing value; leave it out'
+        return f'is "{marker}", a marker of a missing value; leave it out or, in a correction, write {UNDATED}'
     return "is a database's zero date; leave it out" if marker.startswith("0000-") else None
 
 

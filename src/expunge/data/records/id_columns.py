@@ -10,7 +10,7 @@ import pyarrow.compute as pc
 from expunge.api import MAX_ID_BYTES
 from expunge.config import IdType
 from expunge.data.kernels.columns import get_packed_values
-from expunge.data.records.ids import DAMAGE_PATTERNS, NULL_MARKERS, VERBATIM_ADVICE, normalize_id
+from expunge.data.records.ids import DAMAGE_PATTERNS, NULL_MARKERS, PHONE_DIGITS_PATTERN, VERBATIM_ADVICE, normalize_id
 from expunge.data.records.rounded_ids import SPREADSHEET_DIGIT_COUNT
 from expunge.errors import InvalidInputError
 
@@ -19,7 +19,7 @@ _UUID_PATTERN = "[0-9a-f]{8}-[0-9a-f]{4}-[0-9a-f]{4}-[0-9a-f]{4}-[0-9a-f]{12}"
 _CANONICAL_PATTERNS = {
     "integer": "0|-?[1-9][0-9]*",
     "uuid": _UUID_PATTERN,
-    "phone": r"\+[1-9][0-9]{6,14}",
+    "phone": rf"\+{PHONE_DIGITS_PATTERN}",
     "email": r"[a-z0-9._%+-]+@(?:[a-z0-9-]+\.)+[a-z][a-z0-9-]+",
 }
 # Latin, Greek, Cyrillic, Hebrew and Arabic letters, kana, ideographs and Hangul. Any sequence of them is in NFC.
@@ -78,6 +78,11 @@ def find_rounded_ids(ids: pa.Array) -> list[int]:
     has_spreadsheet_precision = _count_significant_digits(numbers) >= SPREADSHEET_DIGIT_COUNT - 1
     is_rounded = len(numbers) > 1 and zero_count >= _MIN_ROUNDED_ZERO_COUNT and has_spreadsheet_precision
     return row_indexes.tolist() if is_rounded else []
+
+
+def match_phone_numbers(ids: pa.Array | pa.ChunkedArray, sign: str) -> pa.Array | pa.ChunkedArray:
+    """Return whether each of the string `ids` is `sign`, which is "+" or empty, and the digits of a phone number."""
+    return _match_patterns(ids, [re.escape(sign) + PHONE_DIGITS_PATTERN])
 
 
 def match_null_words(ids: pa.ChunkedArray) -> np.ndarray:

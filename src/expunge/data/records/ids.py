@@ -65,9 +65,13 @@ _INTEGER = re.compile(r"[+-]?[0-9]+")
 _UUID = re.compile(r"(?:urn:uuid:)?\{?([0-9a-f]{8})-?([0-9a-f]{4})-?([0-9a-f]{4})-?([0-9a-f]{4})-?([0-9a-f]{12})\}?")
 _EMAIL_ADDRESS = re.compile(r"""[^\s@:/\\<>(),;"]+@(?:[^\s@:/\\<>(),;".]+\.)+[^\W\d_][\w-]+""")
 # E.164, as people group its digits. A dot is no separator, because `+15035550143.0` would gain a digit.
-_PHONE_NUMBER = re.compile(r"\+[1-9][0-9]{6,14}")
+PHONE_DIGITS_PATTERN = "[1-9][0-9]{6,14}"
+_PHONE_NUMBER = re.compile(rf"\+{PHONE_DIGITS_PATTERN}")
 _PHONE_SEPARATORS = re.compile(r"\Atel:|[ \xa0\u202f-]|\((?!0\))|\)")
-PATTERN_REASON = "the id does not match the cluster's user_id_pattern"
+PATTERN_REASON = (
+    "the id does not match the cluster's user_id_pattern; to erase or export a user who was stored before that pattern,"
+    " give --verbatim-ids (verbatim_ids in a request)"
+)
 
 
 def normalize_id(value: str | int, id_type: IdType, *, is_verbatim: bool = False, pattern: str | None = None) -> str:

@@ -6,8 +6,8 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from expunge.data.kernels.columns import is_string_column
-from expunge.data.records.dates import KEEP_UNDATED_METADATA
-from expunge.data.records.schema import DATE_SPELLING_COLUMN
+from expunge.data.records.dates import DATED_EXPORT_METADATA, KEEP_UNDATED_METADATA
+from expunge.data.records.schema import DATE_SPELLING_COLUMN, RecordChecks
 from expunge.files.readers.blocks import ParsedBlock
 
 
@@ -22,8 +22,14 @@ def is_user_export(block: ParsedBlock, table: pa.Table) -> bool:
     )
 
 
-def is_parquet_export(path: Path) -> bool:
+def read_export_checks(path: Path, checks: RecordChecks) -> RecordChecks:
+    """Return `checks` with the exemptions of the Parquet file `path`, if it is an export."""
     try:
-        return KEEP_UNDATED_METADATA.items() <= (pq.read_schema(path).metadata or {}).items()
+        schema = pq.read_schema(path)
     except (pa.ArrowException, OSError, UnicodeError):
-        return False
+        return checks
+    items = (schema.metadata or {}).items()
+    is_marked = KEEP_UNDATED_METADATA.items() <= items
+    # The metadata survives a selection of columns, which may have dropped the dates.
+    keeps_undated = is_marked and "created_at" in schema.names
+    return checks._replace(is_export=is_marked or DATED_EXPORT_METADATA.items() <= items, keeps_undated=keeps_undated)

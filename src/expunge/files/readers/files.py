@@ -44,7 +44,7 @@ from expunge.files.readers.datasets import list_record_files, read_partition_val
 from expunge.files.readers.dates import AMBIGUOUS_NUMBER_REASON, convert_dates
 from expunge.files.readers.deletions import find_deleted_row
 from expunge.files.readers.escapes import remove_escapes
-from expunge.files.readers.exports import is_parquet_export, is_user_export
+from expunge.files.readers.exports import is_user_export, read_export_checks
 from expunge.files.readers.formats import detect_file_format
 from expunge.files.readers.id_scans import IdScan, has_exact_integer
 from expunge.files.readers.input_checks import FileChecks, InputChecks
@@ -94,8 +94,9 @@ def read_blocks(
     file_checks = (input_checks or own_checks).add_file(path, root or path)
     try:
         file_format = mapping.format or detect_file_format(path)
-        is_export = file_format == "parquet" and is_parquet_export(path)
-        checks = RecordChecks(mapping.verbatim_ids, is_ingest, is_export, keeps_undated=is_export)
+        checks = RecordChecks(mapping.verbatim_ids, is_ingest)
+        if file_format == "parquet":
+            checks = read_export_checks(path, checks)
         finder, partition_values = _create_finder(path, root or path, file_format, ensemble, mapping)
         is_delimited = file_format not in ("parquet", "jsonl")
         column_checks = list(map(RoundedColumnCheck, ID_FIELDS)) if is_delimited and not mapping.verbatim_ids else []
