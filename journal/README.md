@@ -1,11 +1,12 @@
 # Journal
 
 Each entry records one decision: the problem, the options with their numbers, and what failed. An entry describes the code of its
-time; [the manual](../docs/README.md) describes today's. [Goals](decisions/goals-0.3.0.md) lists every goal with its latest figure, and
-[another entry](goals.md) those of 0.2.0.
+time; [the manual](../docs/README.md) describes today's. [Goals](goals.md) lists every target with its latest figure.
+`decisions/` has the designs and measurements, `bugs/` one entry for each bug, and `experiments/` the scripts that entries name.
 
 Older entries say fold, supplement, mark, turn, lone erasure and fresh job for compact, delta segment, commit watermark,
-iteration, individual erasure and ingest job.
+iteration, individual erasure and ingest job. They say founding ensemble and rehearsal for default ensemble and copy, and name modules by their paths
+before the split into subpackages.
 
 ## Ids, imports and receipts
 
@@ -158,6 +159,8 @@ iteration, individual erasure and ingest job.
 
 ## Measurements of earlier versions
 
+- [The goals of 0.2.0](decisions/goals-0.2.0.md)
+- [The goals of 0.3.0](decisions/goals-0.3.0.md)
 - [The baseline](decisions/baseline.md)
 - [Wave recovery speed](decisions/wave-recovery-speed.md)
 - [The full profile on separate machines](decisions/full-scale.md)

@@ -1,60 +1,54 @@
-# Goals of the second release, and their figures
+# Targets of 0.8.0, and their figures
 
-[Performance](../docs/performance.md) names the hardware. W is `benchmarks/wave_recovery.py`. The full-size runs are of c7d34bb, which only
-restore and ensemble fixes follow. Other rows are from the commits that their entries name. The figures of 37dd66a are in
-[its own entry](decisions/final-measurements.md); those not repeated here, such as the comparison with Triton and the scale-out of
-predictions, were not measured again.
+The main job is to erase users from a live classifier while it keeps answering. **Wave recovery** is the time from a wave's first request until all of it is
+acknowledged and `retrained`, under load, for the worst of three shapes: new, adjacent and uniform accounts. "Released" is 0.7.0 (251309f7), unless it names another release.
+The earlier goals are in the entries for [0.2.0](decisions/goals-0.2.0.md) and [0.3.0](decisions/goals-0.3.0.md).
 
-## The wave
+No speed work merges while a known bug loses data or gives a wrong answer, so the speed targets have no figure for this release yet.
 
-Entries: [full size](decisions/full-scale-wave.md), [medium](decisions/release-comparison.md), [the job](decisions/job-data-path.md), [acknowledgments](decisions/individual-erasure-latency.md).
+## Correctness and structure
 
-| Goal | Measured | Command | Verdict and cause |
+| Measure | Released | Target | Now |
 |---|---|---|---|
-| Full: 3 s | Worst of each run 4.1-5.8 s; later waves 3.2-4.6 s. 37dd66a: 12.3-14.7 s, one run | W `--profile full` | Missed. A job takes 185 ms of CPU for 75 ms of kernel. The slow first wave is not traced. |
-| A machine killed: 7 s; the leader's: 9 s | 6.6 s; 8.9 and 8.9 s (9.4 s earlier) | The same | Met, with the history checks only |
-| 48 machines: half the time | 2.6-5.1 s | The same | Missed: admission and the last sum do not shrink |
-| Medium: 0.4 of Vowpal Wabbit | 1.4-1.9 s against 2.6-2.7 s. 37dd66a: 2.0-2.3 s; 008594a: 5.1-5.4 s | W `--profile medium` | Missed: a job takes 156 ms against a roofline of 111 |
-| The first wave no slower | 1.4-1.9 s | The same | Missed: later waves take 1.4-1.5 s. Writeback is suspected |
-| Single requests: the bulk time after the last | 2.4-2.7 s after the last request | W `--single-rate 10000` | Missed: running jobs finish first, and each erasure has its own status changes |
-| 1,024 small shards: 1.5 s; 10 s; 0.5 GB | 2.7 s (2.1-10.4 s when busy); 7-12 s; 480 MiB | W `--profile many-shards` | Wave missed: the stores are saturated. One busy run of six failed the recall gate, at 88% |
-| 100 machines: 1.5 s | 1.66, 1.46, 1.35 s | W `--profile full --scale 0.003` | Met in two waves of three |
-| Quiet p99 at full: twice nginx's | 22-87 ms; nginx 21-46 ms | W; `prediction_load.py --baseline-urls` | Met in 7 periods of 9 |
-| Wave p99: full 25 ms; medium 10 ms | 48-115 ms; 9-29 ms | W | Missed: predictors apply a version up to 34 ms apart; not isolated at full |
-| Acknowledgment at full: 40 ms; 100 ms in a wave | 94-119 ms; 248-325 ms; 690-927 ms after the import | W | Missed: four durable writes, and each predictor fetches the fenced model |
-| Purge at full: one in 3 s; a wave in 30 s | 0.6-2.7 s; 15-32 s | W | Met; met in 7 waves of 9 |
-| Ingest to vote at full: 5 s | 4.9-5.1 s; 6.3-10 s across a wave | W | Missed: ingest jobs wait for the wave |
-| Acknowledgment at medium: 4 commits | 5.1-5.9, at half size | W | Missed: four durable writes in a row, and HTTP |
-| Import, export, audit, backup and restore no slower | Small: none slower. Medium, one pair: export, `audit --records` and backup 15-23% slower; one import of three took 79 s against 43-56 s | W; `experiments/compare_commands.py` | Not shown at medium, and not profiled |
+| The whole of CI | 17 to 23 minutes | 10 minutes, three times in a row | Not measured |
 
-## Real models
+## The main job
 
-Entries: [workers](decisions/workers.md), [serving](decisions/plug-in-serving.md), [the neural wave](decisions/neural-wave.md), [subword](decisions/subword-model.md).
-
-| Goal | Measured | Command | Verdict and cause |
+| Measure | Released | Target | Now |
 |---|---|---|---|
-| Slow wave with workers: 420 s; 75% voting; 1.15 times the work | 354 s; 81%; 1.06. `plan` said 326 s. One run | W `--profile slow`; `examples/autoscale_workers.py` | Met |
-| A third of them killed: 900 s | 520 s. `plan` said 501 s. One run | The same | Met |
-| Neural wave: 1.15 times a process pool | 76 and 86 s against 30-36 s | W `--profile neural` | Missed: the trainers got 16 of 32 cores. **The run failed its availability check.** |
-| 40,000 a second under 20 ms: `network` on 4 cores, neural on 8, linear on 2 | p99 of 1.4-1.5, 2.0-2.5 and 1.0-1.3 ms | `plug_in_serving.py` | Met |
-| One shared copy of the voters | 4.3 GB for 8 predictors | The same | Met |
-| Jigsaw in 16 and 128 shards: within 0.02 and 0.05 of TF-IDF | 0.877 and 0.867 against 0.889 | `real_accuracy.py` | Met |
-| Davidson in 16 shards: within 0.02 | 0.393 against 0.394 | The same | Met |
-| One shard above TF-IDF and fastText | 0.748 against 0.757 and 0.740 | The same | Missed against TF-IDF |
-| `subword`: 0.5 of Vowpal Wabbit; 0.5 of nginx | 0.63, one run; 0.73 | W `--model subword`; `peers/serving.py` | Missed, probably by 7.7 GB of checkpoints; met |
-| Recall with 16 voters: 98% | 99.0% | `peers/process_pool.py --voter-counts 0 16` | Met |
+| **Wave recovery, large** | Not run. 500,000 accounts took 14.8 s on `wide` | **5 s** | Not measured |
+| The same with the leader's machine killed a second into it; with a zone cut off | 8.5 s; 8 s at production (0.3.0) | 9 s; 9 s | Not measured |
+| Production (its kernels and fixed steps need 1.5 to 1.9 s); with one link at 20 Mbit/s | 4.7-5.2 s; 16-26 s (0.3.0) | 2.5 s; 8 s | Not measured |
+| Wide | 8.4 s | 4 s | Not measured |
+| Medium | 1.85-1.95 s | 0.9 s, and a third of Vowpal Wabbit's offline retrain | Not measured |
+| One erasure acknowledged, p50, at wide and large: quiet; in a wave | 1.5-1.8 s; 1.7-2.2 s (wide) | 0.15 s; 0.5 s | Not measured |
+| Fleet: acknowledgment p50; wave; the leader's CPU | 20 s, and an election; 21 s at 160 nodes; saturated | 0.3 s; 3 s; half a core | Not measured |
+| Fleet: 5,000,000 accounts | 59 s at 160 nodes, and an election | 15 s, with none | Not measured |
+| Fleet: wait of a request without a version token | 104 ms | 15 ms | Not measured |
+| Medium at 100 erasures a second for 15 minutes: purge p99; mean share voting | Up to 311 s; 94% (32 shards, 6 slots) | 30 s; 97% | Not measured |
+| Bytes written to purge 49 users from a production shard, all copies | 100 MB | 20 MB | Not measured |
+| Import until trained, production | 380 s (0.3.0) | 190 s | Not measured |
+| Records a second on one gateway core, in Arrow bodies of 100 | 3,800 | 40,000 | Not measured |
 
-## Failures, age and change
+## A neural model
 
-Entries: [failover](decisions/failover-backlog.md), [the quorum](decisions/quorum-changes.md), [overload](decisions/overload.md), [age](decisions/tombstone-runs.md), [builds](decisions/build-priority.md).
-
-| Goal | Measured | Command | Verdict and cause |
+| Measure | Released, as a plug-in | Target | Now |
 |---|---|---|---|
-| Failover with a full queue: 5 s | 2.6-3.0 s | `failover.py --failovers 6` | Met, once a standby has read the state |
-| Power loss with one of five absent: 30 s | 9.2-11.3 s | `experiments/power_loss.py` | Met, also with a disk rolled back |
-| Others' p99 beside an abusive client: 10 ms | 2.6-9.3 ms | `overload.py` | Met |
-| The same beside `evaluate` | 7-36 ms, and once 238 ms with refusals | The same | Missed: half of a slow plug-in's capacity gives 9 ms or more by itself |
-| Three times the capacity: 90% answered, acknowledgments unchanged | A plug-in: 42-87%, with acknowledgments nearly unchanged. A built-in model sends no 429, and acknowledgments take 200-550 ms. | The same | Missed: refusals share the model's core |
-| Ten years old: within twice; 50 MB more | No slower; 6 MB | `old_cluster.py` | Met. A new node needs 254 s. |
-| A second ensemble: in an import's time; promoted in 1 s; no failure | 85-102 s against 72-81 s; 40 ms; none | `ensemble_build.py --profile medium` | The build is missed: it yields to the load, and the import had none |
-| A wave during a build: 1.2 times | 1.11 and 1.46 | The same | Missed in one run of two |
+| Cost of a prediction, over one unsharded model in the same runtime | 16 | 1.1 | Not measured |
+| Predictions a second on a core, over Hugging Face's pipeline | About 0.06 | 2 | Not measured |
+| Wave recovery, over the same training in a plain process pool | 1.2 (an import) | 1.1 | Not measured |
+| Wave recovery, over a plain Hugging Face and PEFT retrain of those shards on the same cores, at equal accuracy | Not measured | 0.5 | Not measured |
+| Average precision in 16 shards, over one unsharded fine-tune, on three public sets and three seeds | Not measured | 0.97, and above `subword` | Not measured |
+| A fused model of 300 MB: peak memory of a reducer or predictor | 7.7 GB and rising | 2 GB | Not measured |
+| Eight labels with `subword`, over one: wave; prediction | Eight clusters | 2; 1.5 | Not measured |
+| On one H200: the share of its bf16 peak in training | Not measured | 20%, with identical bits in two runs | Not measured |
+
+## Operation
+
+| Measure | Released | Target | Now |
+|---|---|---|---|
+| Time without predictions in an upgrade | 12 s | None, from this release on | Not measured |
+| Human steps after a machine is replaced, once a policy is set | 1 to 4 | None | Not measured |
+| Restarts to rotate a certificate; a token, for each node | 1; 3 | None | Not measured |
+| Copies moved by adding a node, over the minimum | 34 at 200 nodes | 1.5 | Not measured |
+| The SDK's median, with a local predictor and others 150 ms away | 153 ms | 3 ms | Not measured |
