@@ -1,4 +1,4 @@
-"""The faults that involve an operator, who follows docs/backup.md and docs/runbooks.md while the workload continues.
+"""The faults that involve an operator, who follows docs/operating/restore.md and docs/runbooks.md under load.
 
 Each is a context manager, like those of injection.py. A prescribed command that fails ends the run.
 """
@@ -216,7 +216,7 @@ _define_exclusive_kind = partial(FaultKind, lease_counts=(0, 0), is_exclusive=Tr
 # A campaign deals these from a shuffled list, in which each occurs `weight` times.
 OPERATOR_KINDS = {
     "back_up_cluster": FaultKind(back_up_cluster, 2, (0, 0), reports_impairment=True),
-    "rehearse_restore": FaultKind(restore_copy, 2, (0, 0), reports_impairment=True),
+    "restore_copy": FaultKind(restore_copy, 2, (0, 0), reports_impairment=True),
     "restore_cluster": _define_exclusive_kind(restore_cluster, 1),
     "lose_ledger": _define_exclusive_kind(lose_ledger, 2),
     "lose_metadata": _define_exclusive_kind(lose_metadata, 2),

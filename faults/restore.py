@@ -1,4 +1,4 @@
-"""The steps of a backup and of a restore, with the commands that docs/backup.md gives for several machines."""
+"""The steps of a backup and of a restore, with the commands of docs/operating/restore.md for several machines."""
 
 import asyncio
 import logging

@@ -28,6 +28,7 @@ before the split into subpackages.
 - [The ledger archive](decisions/ledger-archive.md)
 - [Checking the archive like a replica](decisions/archive-checks.md)
 - [No cluster without an archive, and no disk without its ledger](decisions/required-archive.md)
+- [A cluster's identity is declared](decisions/declared-identity.md)
 - [Tombstones in mapped runs, and a ledger that is ten years old](decisions/tombstone-runs.md)
 - [Tombstones that are verified when they are used](decisions/verified-tombstones.md)
 - [Backup and restore](decisions/backup-and-restore.md)
@@ -168,10 +169,7 @@ before the split into subpackages.
 
 ## Open bugs
 
-- [A cloned disk at the same path writes its original's archive](bugs/archive-cloned-disk.md)
-- [An empty volume in a new container applies the erasures of a rehearsal at its path](bugs/archive-empty-volume-applies-rehearsal.md)
 - [An outage of the ledger archive delays acknowledgments past the deadline](bugs/archive-outage-delays-acknowledgment.md)
-- [A replaced cluster that starts with its last state misses the erasures of its replacement](bugs/archive-snapshot-misses-replacement.md)
 - [After a loss of checkpoints, a backup can identify a purged user](bugs/backup-lost-checkpoints-identify-purged-user.md)
 - [The search for damaged spellings of an erased id is partial](bugs/ids-damaged-spelling-search-is-partial.md)
 - [A data file that was copied out of a Delta table imports with its deleted rows](bugs/import-copied-delta-file.md)
@@ -191,6 +189,9 @@ before the split into subpackages.
 
 ## Fixed bugs
 
+- [A replaced cluster that starts with its last state misses the erasures of its replacement](bugs/archive-snapshot-misses-replacement.md)
+- [An empty volume in a new container applies the erasures of a rehearsal at its path](bugs/archive-empty-volume-applies-rehearsal.md)
+- [A cloned disk at the same path writes its original's archive](bugs/archive-cloned-disk.md)
 - [A damaged kernel cache stopped every start](bugs/start-damaged-kernel-cache.md)
 - [Under Python 3.13, a cluster with an ordinary private authority had no leader](bugs/certificates-strict-python.md)
 - [Behind nginx, the log of an access request names only the proxy](bugs/access-log-names-the-proxy.md)

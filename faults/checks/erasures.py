@@ -119,7 +119,7 @@ def _find_changed_fields(earlier: ErasureReport, later: ErasureReport) -> set[st
 
 
 def _list_resettable_fields(facts: Facts, earlier: ErasureReport, later: ErasureReport) -> set[str]:
-    """Return the fields that docs/backup.md lets the restores between the two reports change."""
+    """Return the fields that docs/reference/restore-results.md lets the restores between the two reports change."""
     restores = facts.list_restores(earlier.replied_at, later.replied_at)
     if earlier.info.purged_at is None:
         has_lost_counts = earlier.info.retrained_at is None and any(restore.has_lost_metadata for restore in restores)

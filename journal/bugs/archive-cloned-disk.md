@@ -3,7 +3,7 @@
 With a shared ledger archive, an up-to-date block-level clone of the directory of `up` at the same path on another machine writes the original's archive.
 A restore then applies its trial erasures, and so does the original's next start if both machines have one host name. Start a copy at another path.
 
-Status: open.
+Status: fixed in 0.8.0.
 
 ## Found by
 
@@ -19,6 +19,11 @@ A clone keeps its inodes, so it is the same as the original's volume in a new co
 
 ## Fix
 
+[Identity is declared](../decisions/declared-identity.md). A claim in the archive has the host name and the path, and a directory at any other location starts only with `--moved`, which stops the original.
+A replaced container therefore needs a fixed host name. A clone with the same host name too is a stated limit.
+
+## Earlier attempts
+
 [The original refuses to start](archive-original-applies-clone-erasures.md) after a clone with another host name has run, and so does a clone
 that is out of date. The rest cannot be decided.
 
@@ -33,4 +38,4 @@ None.
 
 ## Tests
 
-- `tests/cluster/test_directory_location.py::test_cloned_disk_on_another_machine_is_refused`
+- `tests/identity/test_directories.py::test_directory_at_another_location_needs_the_flag_once`

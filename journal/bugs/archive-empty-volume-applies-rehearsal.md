@@ -3,7 +3,7 @@
 If a rehearsal in another container has the path and the `ledger_archive` of its original, and erases a user after the original last ran, an empty volume
 under a new host name applies that erasure (P7). Mount the volume of a rehearsal at another path.
 
-Status: open.
+Status: fixed in 0.8.0.
 
 ## Found by
 
@@ -19,6 +19,10 @@ Empty disks under a new host name read every archive of their path, because each
 
 ## Fix
 
+[Identity is declared](../decisions/declared-identity.md). A copy has its own cluster id, and empty disks read only the archive of their id.
+
+## Earlier attempts
+
 The start is refused if the original has recorded the erasure as a fork's. Without that record, the rehearsal looks like the cluster's continuation. Refusing
 whenever a path has two archives was not built: every second loss of a volume would then need an operator.
 
@@ -28,4 +32,4 @@ None.
 
 ## Tests
 
-- `tests/services/store/test_archive_of_copies.py::test_empty_volume_applies_no_unrecorded_erasure_of_a_rehearsal`
+- `tests/identity/test_starts.py::test_empty_volume_applies_no_erasure_of_a_copy_at_its_path`

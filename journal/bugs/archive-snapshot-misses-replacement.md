@@ -3,7 +3,7 @@
 If a replaced cluster starts again with the state in which it stopped, it serves the users whom its replacement has erased, and its backups and snapshots
 then miss those erasures too. They also do if they do not use the replacement's archive location. Delete all three after a replacement.
 
-Status: open.
+Status: fixed in 0.8.0.
 
 ## Found by
 
@@ -18,6 +18,11 @@ In the test below, disks that name the original's archive find none of the repla
 Such a start is the same as that of an original after a rehearsal during its downtime.
 
 ## Fix
+
+[Identity is declared](../decisions/declared-identity.md). A replacement is declared. It claims the original's archive, and leaves a pointer there if it uses another location. The original then refuses to start,
+and its backups find the later erasures.
+
+## Earlier attempts
 
 [Disks that are rolled back, emptied or were seen to be absent](archive-rollback-misses-replacement.md) are refused, and every restore asks.
 Two parts remain.
@@ -37,4 +42,4 @@ Before the old disks start, `restore --from-disks --include-archive ID` applies 
 
 ## Tests
 
-- `tests/services/store/test_archive_of_copies.py::test_snapshot_of_a_replaced_cluster_gets_the_later_erasures_or_is_refused`
+- `tests/identity/test_restores.py::test_every_state_of_a_replaced_cluster_gets_the_later_erasures_or_is_refused`

@@ -1,4 +1,4 @@
-"""Damages a stopped cluster, recovers it as docs/backup.md tells an operator to, and checks the result."""
+"""Damages a stopped cluster, recovers it as docs/operating/restore.md tells an operator to, and checks the result."""
 
 import math
 

@@ -183,6 +183,6 @@ class RecoveryScenario:
         if stale_users := cluster.list_voting_users() & cluster.list_removed_users():
             raise ViolationError("P2", f"the recovery serves the erased or expired users {sorted(stale_users)}")
         cluster.checker.counters["recovery with a cutoff"] += plan.cutoff_day > FIRST_DAY
-        # Without an archive, a second loss of the ledger can repeat the epoch of the first (docs/backup.md).
+        # Without an archive, a second loss of the ledger can repeat the epoch of the first (docs/operating/restore.md).
         if plan.first_number <= answered_version and (cluster.archive.is_enabled or cluster.generation == 1):
             raise ViolationError("P3", f"the recovery has {plan.first_number=} after {answered_version=}")
