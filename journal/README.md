@@ -501,6 +501,7 @@ before the split into subpackages.
 - [A restore on several machines needs the plug-in of a deleted ensemble](bugs/restore-with-config-needs-deleted-plug-in.md)
 - [The merge of an old member's disk ignores its ledger](bugs/restore-ignores-ledger-of-old-member.md)
 - [A restore does not notice that one member has lost only its ledger](bugs/restore-lost-ledger-directory.md)
+- [The archive of a later history excused a lost ledger](bugs/restore-later-archive-excuses-ledger.md)
 - [Without an archive, a second restore of one backup can lower the versions](bugs/restore-twice-lowers-the-epoch.md)
 - [A clock that jumps ahead expires records early](bugs/retention-clock-jump.md)
 - [An old record that was corrected before retention was enabled never expires](bugs/retention-earlier-undated-correction.md)

@@ -110,8 +110,8 @@ def test_records_of_a_lost_ledger_need_consent_despite_a_new_archive(skipped_ran
 
 
 @pytest.mark.parametrize("is_metadata_lost", [False, True], ids=["rolled back", "lost"])
-@pytest.mark.parametrize(("archived_change_number", "is_refused"), [(1, True), (2, False)], ids=["new", "returned"])
-def test_stores_show_the_records_of_a_lost_ledger(is_metadata_lost, archived_change_number, is_refused):
+@pytest.mark.parametrize("archived_change_number", [1, 2], ids=["current archive", "archive ahead of the disks"])
+def test_stores_show_the_records_of_a_lost_ledger(is_metadata_lost, archived_change_number):
     driver, copies = ControlDriver(), [add_skipped_attempts(None, 1, 100)]
     inventory = Inventory(last_attempt_id=5, readable_keys={"batches/5-batch"}, unread_data_copies=copies)
     evidence = collect_evidence(driver, inventory=inventory)
@@ -122,7 +122,18 @@ def test_stores_show_the_records_of_a_lost_ledger(is_metadata_lost, archived_cha
         archives=[create_archive(nodes, change_number=archived_change_number)],
         metadata=OldState(driver.config, {}, 0) if is_metadata_lost else evidence.metadata,
     )
-    assert (plan_restore(evidence)[1].refusal is not None) == is_refused
+    assert plan_restore(evidence)[1].refusal
+
+
+def test_later_archive_does_not_vouch_for_a_backup_whose_archive_is_lost():
+    driver = ControlDriver()
+    backup = dataclasses.replace(create_backup(driver), is_known=False, started_at=50)
+    backup.ledger.has_archive = True
+    evidence = collect_evidence(driver, backup=backup, has_unread_archive=True)
+    evidence = dataclasses.replace(evidence, archives=[create_archive(evidence.nodes, change_number=9)])
+    assert evidence.is_archive_ahead()
+    _, plan = plan_restore(evidence, accepts_lost_ledger=True)
+    assert plan.record.report.erasures_unknown_since.timestamp() == 50 and not plan.history.is_rollback_archived
 
 
 @pytest.mark.parametrize(("surviving_ids", "is_reported"), [("de", True), ("cde", False)])

@@ -257,3 +257,22 @@ def test_catalog_with_a_higher_revision_only_supplies_records_if_it_changed_earl
     _, plan = plan_restore(dataclasses.replace(evidence, inventory=inventory), put_records_in_first_shards(100, 100))
     assert plan.record.report.ensemble == promoted_name
     assert plan.shards.catalog.find_ensemble(0) is not None
+
+
+@pytest.mark.parametrize("damage", ["rollback", "recovered rollback", "empty disks", "restore of an earlier backup"])
+def test_promotion_that_only_the_backup_has_is_restored(driver, damage):
+    earlier_backup, snapshot = create_backup(driver), dict(driver.stored)
+    count_records = put_records_in_first_shards(100, 100)
+    driver.advance_time(10)
+    driver.run_iteration(PromoteEnsemble("second"))
+    backup = create_backup(driver)
+    archive = create_archive(LedgerContents(), driver.commit_number, driver.machine.header.change_number)
+    driver.stored, driver.now = {} if damage == "empty disks" else snapshot, driver.now + 10
+    if damage == "recovered rollback":
+        execute_plan(driver, collect_evidence(driver, archives=[archive]))
+    elif damage == "restore of an earlier backup":
+        evidence = collect_evidence(driver, archives=[archive], backup=earlier_backup)
+        execute_plan(driver, plan_restore(evidence, count_records)[0])
+    evidence = collect_evidence(driver, archives=[archive], backup=backup)
+    _, plan = plan_restore(evidence, count_records, accepts_lost_ledger=True)
+    assert plan.record.report.ensemble == "second"

@@ -48,6 +48,8 @@ class LedgerContents:
     restored_commit: tuple[int, int] | None = None
     # `HeaderRecord.change_number` at the watermark. None if a release before 0.4.0 wrote that.
     change_number: int | None = None
+    # The watermark of the last recovery with `History.is_rollback_archived`, or 0.
+    archived_rollback_watermark: int = 0
 
 
 @dataclass(frozen=True)

@@ -24,6 +24,8 @@ class History:
     lost_sequence: int | None
     # Some object belongs to a history of which neither the nodes nor an archive have the ledger.
     has_objects_without_ledger: bool
+    # An archive shows what the disks lack, so this recovery applies or reports it.
+    is_rollback_archived: bool
 
     @property
     def epoch_start(self) -> int:
@@ -49,20 +51,22 @@ def plan_history(evidence: Evidence) -> History:
     ledger = merge_entries(entries, epoch << EPOCH_SHIFT, base_head if keeps_base else None)
     served_ledger = nodes if has_served else LedgerContents()
     lost_sequence = _find_lost_sequence(evidence, entries, ledger)
-    return History(epoch, ledger, served_ledger, lost_sequence, _has_objects_without_ledger(evidence))
+    is_archived = _is_rollback_archived(evidence)
+    return History(epoch, ledger, served_ledger, lost_sequence, _has_objects_without_ledger(evidence), is_archived)
 
 
 def _has_objects_without_ledger(evidence: Evidence) -> bool:
     """Return whether the restore merges objects from a history whose ledger and archive it lacks.
 
     They precede the founding of this cluster, belong to a lost epoch, or were skipped together with the archive. Empty
-    disks that find no archive found a new cluster, whose ledger and archive look complete.
+    disks that find no archive found a new cluster, whose ledger and archive look complete. That archive may be ahead
+    of the disks by now, so only a cluster that has never run can take an archive for that of the objects.
     """
     state, inventory, consent = evidence.metadata, evidence.inventory, evidence.consent
-    if not consent.is_restore or consent.discards_newer_records or _has_archive_of_lost_history(evidence):
+    if not consent.is_restore or consent.discards_newer_records:
         return False
     if state.header.reserved_attempt_id == 0 and not evidence.is_metadata_behind_nodes():
-        return bool(inventory.readable_keys)
+        return bool(inventory.readable_keys) and not evidence.is_archive_ahead()
     sources = [state.unread_data, *(inventory.unread_data_copies if evidence.is_metadata_behind_nodes() else ())]
     commit_number = state.commit_number if state.stored else evidence.nodes.commit_number
     next_epoch_start = ((commit_number >> EPOCH_SHIFT) + 1) << EPOCH_SHIFT
@@ -78,8 +82,10 @@ def _has_objects_without_ledger(evidence: Evidence) -> bool:
     return any(attempt_id in item for item in ranges for attempt_id in attempt_ids)
 
 
-def _has_archive_of_lost_history(evidence: Evidence) -> bool:
+def _is_rollback_archived(evidence: Evidence) -> bool:
     """Every archive is ahead of metadata that is lost or rolled back, so it must then be ahead of the nodes."""
+    if evidence.has_unread_archive:
+        return False  # Another archive may be that of a later history.
     if not evidence.is_metadata_behind_nodes():
         return evidence.is_archive_ahead()
     nodes = evidence.nodes

@@ -28,6 +28,8 @@ from expunge.storage.objects.interface import compute_digest
 _BACKUP_MARKER_PREFIX = "backup/"
 # Its rank and its value are `LedgerContents.restored_commit`.
 _RESTORED_COMMIT_KEY = "restored-commit"
+# Its rank is `LedgerContents.archived_rollback_watermark`.
+_ARCHIVED_ROLLBACK_KEY = "archived-rollback"
 
 
 class LedgerCopies:
@@ -80,6 +82,8 @@ class LedgerCopies:
                 contents.lost_majority_watermark = item.rank
             elif item.key == _RESTORED_COMMIT_KEY:
                 contents.restored_commit = item.rank, msgpack.decode(item.value, type=int)
+            elif item.key == _ARCHIVED_ROLLBACK_KEY:
+                contents.archived_rollback_watermark = item.rank
             elif item.key == ARCHIVE_KEY:
                 contents.archive_record = msgpack.decode(item.value, type=ArchiveRecord)
                 contents.has_archive = True
@@ -122,6 +126,8 @@ class LedgerCopies:
             items.append(
                 create_item(_RESTORED_COMMIT_KEY, history.epoch_start, msgpack.encode(evidence.metadata.commit_number))
             )
+        if history.is_rollback_archived:
+            items.append(create_item(_ARCHIVED_ROLLBACK_KEY, history.epoch_start, b""))
         items.append(create_item(WATERMARK_KEY, history.epoch_start, msgpack.encode(history.ledger.head)))
         await ledger.merge_items(items)
         # A backup's marker states that the ledger has the backup's entries, so it comes after them.

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from expunge.control.state.recovery_report import RecoveryRecord
 from expunge.control.state.skipped_attempts import add_skipped_attempts
 from expunge.errors import ArchiveForkedError, LedgerRolledBackError, RolledBackError
-from expunge.formats import BATCH_GROUP, EPOCH_SHIFT, create_object_key, find_cutoff_day
+from expunge.formats import BATCH_GROUP, create_object_key, find_cutoff_day
 from expunge.protocol import UnreadData
 from expunge.recovery.erasures import ErasurePlan, plan_erasures
 from expunge.recovery.evidence import Evidence, Inventory
@@ -88,7 +88,7 @@ def _describe_ledger_loss(evidence: Evidence, history: History) -> str | None:
     if nodes.lost_majority_watermark == nodes.commit_number and evidence.consent.is_restore:
         return "a majority of the members has lost its ledger"
     # A recovery since the backup has dealt with the rollback that removed its marker, if an archive showed it.
-    epoch_start = nodes.commit_number >> EPOCH_SHIFT << EPOCH_SHIFT if backup and backup.ledger.has_archive else 0
+    epoch_start = nodes.archived_rollback_watermark if backup and backup.ledger.has_archive else 0
     if backup and not backup.is_known and backup.ledger.commit_number >= epoch_start:
         return "the ledger has no record of this backup, and was lost or rolled back"
     if history.lost_sequence is not None:

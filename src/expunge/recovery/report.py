@@ -60,7 +60,7 @@ def _find_start_of_unknown_erasures(evidence: Evidence, history: History) -> dat
     backup = evidence.backup
     if history.has_objects_without_ledger and (backup is None or backup.is_known):
         return datetime.fromtimestamp(0, UTC)  # The archive and the backup belong to the new history.
-    if evidence.archives and (backup is None or backup.ledger.has_archive):
+    if evidence.archives and not evidence.has_unread_archive and (backup is None or backup.ledger.has_archive):
         return None
     return datetime.fromtimestamp(backup.started_at if backup else 0, UTC)
 
