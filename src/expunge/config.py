@@ -13,6 +13,7 @@ import msgspec
 from msgspec import Meta, Struct, field
 
 from expunge.errors import InvalidInputError
+from expunge.identity.claims import Incarnation
 
 DEFAULT_BASE_PORT = 8700
 DEFAULT_CLUSTER_ID = "primary"
@@ -188,17 +189,15 @@ class Quorum(Struct, frozen=True):
     # Orders the histories that a rollback creates, whose generations are unrelated. Only a commit to the metadata store
     # raises it: to the Unix time in milliseconds at each start of a managed etcd member, or else to the epoch.
     history_number: int = 0
-    # The members of the first generation, which distinguish the cluster from a copy at other addresses. Empty in that
-    # generation, and if a release before 0.6.0 made the first change.
-    founding_members: tuple[NodeConfig, ...] = ()
+    # The incarnation whose quorum this is. The leader commits it, so it is the default until the first has led.
+    incarnation: Incarnation = Incarnation()
 
     def create_next_generation(self, members: tuple[NodeConfig, ...], change: QuorumChange | None) -> "Quorum":
-        founding_members = self.members if self.generation == FIRST_QUORUM_GENERATION else self.founding_members
-        return Quorum(self.generation + 1, members, change, self.history_number, founding_members)
+        return Quorum(self.generation + 1, members, change, self.history_number, self.incarnation)
 
-    def get_rank(self) -> tuple[int, int]:
+    def get_rank(self) -> tuple[int, int, int]:
         """Return the key by which a newer record is greater."""
-        return self.history_number, self.generation
+        return self.incarnation.number, self.history_number, self.generation
 
     def is_bootstrapped(self) -> bool:
         return self.generation >= FIRST_QUORUM_GENERATION
@@ -247,15 +246,6 @@ S3_CREDENTIAL_SOURCES = (
 )
 
 
-class BucketPrefix(Struct, frozen=True):
-    """The part of the bucket, below `S3Config.prefix`, that one cluster owns."""
-
-    name: str
-    owner_locations: tuple[str, ...]
-    # See `Owner.adoption_id`.
-    adoption_id: str = ""
-
-
 class ClusterConfig(Section, frozen=True):
     """Where the cluster runs. `expunge up` fills `nodes` and `metadata` from its flags."""
 
@@ -278,6 +268,8 @@ class ClusterConfig(Section, frozen=True):
     id: Name | None = None
     # Which of several ledger archives of a release before 0.8.0 this cluster continues, or "none".
     migrated_archive_id: str | None = None
+    # The bucket prefix from a release before 0.8.0 that empty disks take, or "none". A refused start lists the names.
+    migrated_bucket_prefix: Name | None = None
 
     def list_initial_members(self) -> tuple[NodeConfig, ...]:
         """Return the members with which a new cluster is founded. `QuorumView` has those of a running one."""
@@ -350,6 +342,23 @@ class Secrets(Struct, frozen=True, kw_only=True):
         values = (getattr(self, name), self.next_values.get(name), self.previous_values.get(name))
         return [value for value in values if value is not None]
 
+    def bind_to_cluster(self, cluster_id: str) -> "Secrets":
+        """Return the secrets that processes present to each other, and from which managed etcd's authority derives.
+
+        A copy has its original's file, so the tokens of connections also name its `cluster_id`.
+        """
+        suffix = "" if cluster_id == DEFAULT_CLUSTER_ID else f"/{cluster_id}"
+
+        def bind_values(values: dict[str, str]) -> dict[str, str]:
+            return {name: value + suffix if name == "internal_token" else value for name, value in values.items()}
+
+        return msgspec.structs.replace(
+            self,
+            internal_token=self.internal_token + suffix,
+            next_values=bind_values(self.next_values),
+            previous_values=bind_values(self.previous_values),
+        )
+
     def __repr__(self) -> str:
         return "Secrets(...)"
 
@@ -376,8 +385,8 @@ class ProcessSettings(Struct, frozen=True, kw_only=True):
     start_id: str = ""
     # The disk is known not to be an old copy, so etcd and the ledger start with one of their two peers.
     trusts_disk: bool = False
-    # Set only with `config.cluster.s3`.
-    bucket_prefix: BucketPrefix | None = None
+    # The name of the cluster's part of the bucket, below `S3Config.prefix`. Set only with `config.cluster.s3`.
+    bucket_prefix: str | None = None
     # `expunge up` runs every node in one data directory, which is moved and copied as a whole.
     is_local_cluster: bool = False
     # Under `expunge up`, the directory that applies if `config.cluster.ledger_archive` is not set.

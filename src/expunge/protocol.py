@@ -23,6 +23,7 @@ from expunge.formats import (
     VoterPage,
     parse_object_key,
 )
+from expunge.identity.claims import Incarnation
 
 Reply = TypeVar("Reply")
 
@@ -377,6 +378,8 @@ class SweepView(Message, frozen=True):
     delta: SweepDelta | None = None
     # The successor of `PollSweep.disk_list`, or empty if that is current.
     disk_list: bytes = b""
+    # That of the leader, by which a store judges the claim on the bucket prefix.
+    incarnation: Incarnation = Incarnation()
 
 
 class PollSweep(Request[SweepView], frozen=True):
