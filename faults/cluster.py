@@ -50,7 +50,7 @@ class Backup(NamedTuple):
 
 def read_prefix_name(data_directory: Path) -> str:
     """Return the name of the bucket prefix to which `data_directory` is bound."""
-    return json.loads((data_directory / "bucket.json").read_bytes())["prefix"]["name"]
+    return json.loads((data_directory / "specification.json").read_bytes())["bucket_prefix"]
 
 
 def signal_processes(processes: list[psutil.Process], signal_number: int) -> None:

@@ -69,6 +69,7 @@ before the split into subpackages.
 - [The `s3` object store](decisions/s3-object-store.md)
 - [One owner for each bucket prefix](decisions/bucket-ownership.md)
 - [One bucket for all nodes](decisions/bucket-confirmation.md)
+- [The declared identity on connections, in the quorum record and in the bucket](decisions/identity-of-connections-and-prefixes.md)
 - [The features that a bucket must have](decisions/bucket-features.md)
 - [A PUT that outlives its store](decisions/late-uploads.md)
 
@@ -180,9 +181,6 @@ before the split into subpackages.
 - [A build's hanging job keeps the only slot from a wave](bugs/jobs-protected-job-blocks-only-slot.md)
 - [Behind nginx, an ingest can get 502 while a node is down and no controller leads](bugs/nginx-ingest-gets-502-without-leader.md)
 - [Behind nginx, an ingest without two stores reports a timeout of the gateways](bugs/nginx-ingest-hides-store-loss.md)
-- [An empty node can join a rehearsal that runs on one of the first five entries of `nodes`](bugs/quorum-empty-node-proposes-rehearsal.md)
-- [An old member does not join a cluster that was restored on new machines](bugs/quorum-old-machine-does-not-join.md)
-- [`quorum resume` is refused beside a rehearsal](bugs/quorum-resume-refused-beside-rehearsal.md)
 - [Predictions stop if grantors restart while no leader can commit](bugs/serving-restarted-grantors.md)
 - [A slow prediction request gets 503 under frequent erasures](bugs/serving-slow-request-fails-under-erasures.md)
 - [Without a leader, a restarted predictor waits if the metadata store lacks the active version](bugs/serving-store-lacks-active-version.md)
@@ -434,6 +432,9 @@ before the split into subpackages.
 - [With one link cut, `quorum add` stopped a predictor that was serving](bugs/quorum-change-stops-cut-predictor.md)
 - [With your own etcd, one node's configuration replaced the quorum on every node](bugs/quorum-configuration-moves-members.md)
 - [A node that reached only one listed address joined the rehearsal there](bugs/quorum-empty-node-joins-rehearsal.md)
+- [An empty node can join a rehearsal that runs on one of the first five entries of `nodes`](bugs/quorum-empty-node-proposes-rehearsal.md)
+- [An old member does not join a cluster that was restored on new machines](bugs/quorum-old-machine-does-not-join.md)
+- [`quorum resume` is refused beside a rehearsal](bugs/quorum-resume-refused-beside-rehearsal.md)
 - [A stall of the leader refuses a quorum change](bugs/quorum-leader-stall-refuses-change.md)
 - [A member that was added after the snapshot damages the recovered cluster](bugs/quorum-member-from-abandoned-history.md)
 - [A cluster that moves as a whole starts a second archive](bugs/quorum-moved-cluster-splits-archive.md)

@@ -3,7 +3,7 @@
 A member that returns with its disk after a restore on entirely new machines keeps its old quorum and does not join, so the cluster reports no
 `unread_data` for it (OP10). It joins once `restore --from-disks` has merged its disk.
 
-Status: open.
+Status: fixed.
 
 - **Found by:** the independent test of the quorum fixes.
 - **How it showed:** a backup of a, b and c was restored on d, e, f and x, which then ran `quorum add x`. Node a started with the new `nodes`, and waited
@@ -20,3 +20,8 @@ Status: open.
   survivor would then leave its quorum before a restore has read its ledger.
 - **Cost:** one more internal request. If the restored quorum has no higher generation, or two old members return together, they join only at the merge.
 - **Tests:** `tests/system/test_old_machine_after_restore.py`, and `tests/cluster/test_quorum_keeper.py` for the records that must not be adopted.
+
+## Fix in 0.8.0
+
+With [the declared identity](../decisions/identity-of-connections-and-prefixes.md), the restored quorum has a higher incarnation, which the old member adopts. `founding_members` and
+`JoinRestoredCluster` are gone. The tests above pass, with the test restore or the replacement declared.

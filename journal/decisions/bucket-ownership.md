@@ -1,5 +1,7 @@
 # One owner for each bucket prefix
 
+Release 0.8.0 replaced the owner records with [a declared identity](identity-of-connections-and-prefixes.md).
+
 ## Problem
 
 The prefix was the fingerprint of the tombstone key, and a restore needs the same key. With release 0.1 against the mock

@@ -1,28 +1,36 @@
 """How a node with an empty disk finds out whether it founds a quorum or joins one, and which records it adopts."""
 
 import asyncio
+import dataclasses
 import errno
 import json
+from contextlib import ExitStack
 
 import msgspec
 import pytest
+from cryptography import x509
 from msgspec.structs import replace
 
+from expunge.cluster.bucket_confirmation import BucketConfirmer
 from expunge.cluster.credentials import generate_secrets, write_secrets
 from expunge.cluster.deployment import Deployment, resolve_node_deployment, store_deployment, write_quorum_file
+from expunge.cluster.ports import reserve_ports
 from expunge.cluster.quorum_synchronizer import (
     START_COUNTERS_FILE_NAME,
     QuorumSynchronizer,
     fetch_current_quorum,
     select_newest_quorum,
 )
-from expunge.config import PORTS_PER_NODE, BucketPrefix, ClusterConfig, Config, NodeConfig, Quorum, load_config
+from expunge.cluster.supervisor_server import serve_supervisor_port
+from expunge.config import PORTS_PER_NODE, ClusterConfig, Config, NodeConfig, Quorum, load_config
 from expunge.errors import DiskFullError, ForbiddenError, InvalidInputError
-from expunge.storage.bucket.owners import is_prefix_owner
-from expunge.storage.owner import create_hosts_location
-from expunge.storage.quorum_view import QUORUM_KEY, JoinRestoredCluster
+from expunge.identity.claims import Incarnation
+from expunge.storage.metadata.etcd_connection import issue_managed_credentials
+from expunge.storage.quorum_view import QUORUM_KEY
 from tests.storage.metadata.test_commit_log import FaultyStore
 from tests.support.disks import read_files
+
+ORIGINAL, RIVAL, REPLACEMENT = Incarnation(1, "m"), Incarnation(1, "z"), Incarnation(2, "a")
 
 
 @pytest.mark.parametrize("is_restoring", [False, True])
@@ -84,10 +92,6 @@ async def test_moved_copy_takes_nothing_from_its_original(tmp_path, name):
     check_refused_copy(tmp_path, original.quorum, name, "abcd", "abcd")
     moved_quorum = start_synchronizer(tmp_path, name, "abcd", is_moved=True).quorum
     assert [node.host for node in moved_quorum.members] == ["127.0.1.1", "127.0.1.2", "127.0.1.3"]
-    # Only the generation that --moved raises confers the ownership, and not the addresses.
-    recorded = create_hosts_location(original.quorum, ()).owner
-    location = create_hosts_location(Quorum(original.quorum.generation, moved_quorum.members), ())
-    assert not is_prefix_owner(BucketPrefix("prefix", recorded.locations), location, recorded)
     with pytest.raises(ForbiddenError):
         await original.receive_quorum(moved_quorum)
     assert (original.quorum.generation, moved_quorum.generation) == (1, 2)
@@ -101,12 +105,10 @@ async def test_one_of_two_nodes_moves_only_with_the_flag(tmp_path, name):
     assert start_synchronizer(tmp_path, name, "b", node_names="ab").quorum == quorum
 
 
-async def test_cluster_that_moves_as_a_whole_keeps_its_prefix(tmp_path):
-    recorded = create_hosts_location(start_synchronizer(tmp_path, "a").quorum, ()).owner
+async def test_cluster_that_moves_as_a_whole_gets_one_new_record(tmp_path):
+    start_synchronizer(tmp_path, "a")
     quorum = start_synchronizer(tmp_path, "a", "abcd", is_moved=True).quorum
     assert [node.host for node in quorum.members] == ["127.0.1.1", "127.0.1.2", "127.0.1.3"]
-    location = create_hosts_location(quorum, ())
-    assert is_prefix_owner(BucketPrefix("prefix", recorded.locations), location, recorded)
     for is_moved in (True, False):
         assert start_synchronizer(tmp_path, "a", "abcd", is_moved=is_moved).quorum == quorum
 
@@ -165,27 +167,25 @@ async def test_record_without_a_common_node_needs_a_higher_generation(tmp_path, 
         return dict.fromkeys(nodes, disjoint_quorum)
 
     monkeypatch.setattr("expunge.cluster.quorum_synchronizer.fetch_quorum_records", fetch_records)
-    await synchronizer.exchange_with_non_members()
-    assert synchronizer.quorum == initial_quorum
     expected_quorum = disjoint_quorum if generation > initial_quorum.generation else initial_quorum
-    await synchronizer.exchange_quorum(nodes)
+    await synchronizer.exchange_with_non_members()
     assert synchronizer.quorum == expected_quorum
     await synchronizer.receive_quorum(disjoint_quorum)
     assert synchronizer.quorum == expected_quorum
 
 
-def test_stale_node_adopts_the_descendants_of_its_record_and_no_copy():
+def test_stale_node_adopts_the_descendants_of_its_record_and_no_other_cluster():
     nodes = tuple(map(NodeConfig, "abcdefghij"))
-    records = [Quorum(1, nodes[:3])]
+    records = [Quorum(1, nodes[:3], incarnation=ORIGINAL)]
     for index in range(1, 6):
         records.append(records[-1].create_next_generation(nodes[index : index + 3], None))
     for quorum in (Quorum(0, nodes[8:]), *records):
         assert select_newest_quorum(quorum, [records[-1]]) == records[-1]
-    # The copy runs on a founding member that has since left the original.
-    copy_quorum = Quorum(1, (nodes[0], *nodes[8:]), history_number=7)
+    # The other cluster has the same id, and runs on a founding member that has since left the original.
+    copy_quorum = Quorum(1, (nodes[0], *nodes[8:]), history_number=7, incarnation=RIVAL)
     for _ in records:
         copy_quorum = copy_quorum.create_next_generation(copy_quorum.members, None)
-    for quorum in (*records[1:], replace(records[-1], founding_members=())):
+    for quorum in records[1:]:
         assert select_newest_quorum(quorum, [copy_quorum]) == quorum
 
 
@@ -198,7 +198,7 @@ def create_synchronizer(directory, listed_names, is_empty=False, is_restoring=Fa
     config = Config(cluster=ClusterConfig(nodes=create_nodes(listed_names), quorum_size=3))
     deployment = Deployment(directory, config, generate_secrets(), node_name="a", is_restoring=is_restoring)
     if not is_empty:
-        write_quorum_file(deployment, Quorum(1, create_nodes("abc")))
+        write_quorum_file(deployment, Quorum(1, create_nodes("abc"), history_number=9, incarnation=ORIGINAL))
     return QuorumSynchronizer(deployment)
 
 
@@ -214,55 +214,39 @@ def peer_records(monkeypatch):
     return records
 
 
-@pytest.mark.parametrize(("listed_names", "generation"), [("defa", 4), ("defa", 1), ("defab", 4), ("dea", 4)])
-async def test_record_with_other_founding_members_is_ignored(tmp_path, peer_records, listed_names, generation):
-    synchronizer, members = create_synchronizer(tmp_path, listed_names), create_nodes("def")
-    peer_records["d"] = Quorum(generation, members, history_number=7, founding_members=members)
-    await synchronizer._exchange_with_one_member()
-    assert synchronizer.quorum.members == create_nodes("abc")
-
-
-async def test_restore_replaces_an_old_record_with_a_higher_rank(tmp_path):
-    synchronizer = create_synchronizer(tmp_path, "defab", is_restoring=True)
-    await synchronizer.adopt_quorum(replace(synchronizer.quorum, history_number=9))
-    await synchronizer.join_restored_cluster(
-        JoinRestoredCluster(quorum := Quorum(4, create_nodes("def"), history_number=7))
-    )
-    assert (synchronizer.quorum, synchronizer.abandoned_record_count) == (quorum, 1)
-
-
-@pytest.mark.parametrize(
-    ("listed_names", "is_restoring"), [("defa", False), ("abcd", True), ("abde", True), ("abcdef", True)]
-)
-async def test_restore_of_a_copy_does_not_change_the_quorum(tmp_path, listed_names, is_restoring):
+@pytest.mark.parametrize("listed_names", ["defa", "defab", "dea", "abcd", "abcdef"])
+@pytest.mark.parametrize("generation", [1, 4])
+@pytest.mark.parametrize("incarnation", [Incarnation(), RIVAL, REPLACEMENT])
+@pytest.mark.parametrize("is_restoring", [False, True])
+async def test_only_a_replacement_takes_a_node_from_its_quorum(
+    tmp_path, peer_records, listed_names, generation, incarnation, is_restoring
+):
+    """The default incarnation is that of empty disks which have founded a quorum, and cannot lead."""
     synchronizer = create_synchronizer(tmp_path, listed_names, is_restoring=is_restoring)
-    await synchronizer.join_restored_cluster(JoinRestoredCluster(Quorum(1, create_nodes("def"), history_number=7)))
-    assert synchronizer.quorum.members == create_nodes("abc")
+    own_quorum, is_replaced = synchronizer.quorum, incarnation == REPLACEMENT
+    record = Quorum(generation, create_nodes("def"), history_number=7 if is_replaced else 11, incarnation=incarnation)
+    peer_records.update(dict.fromkeys("def", record), b=own_quorum)
+    await synchronizer._exchange_with_one_member()
+    if not is_replaced:
+        await synchronizer.receive_quorum(record)
+    assert synchronizer.quorum == (record if is_replaced else own_quorum)
+    assert synchronizer.abandoned_record_count == is_replaced
 
 
-async def test_command_refuses_the_majorities_of_two_clusters(tmp_path, peer_records):
-    peer_records.update(dict.fromkeys("ab", Quorum(1, create_nodes("abc"), history_number=3)))
-    peer_records.update(dict.fromkeys("def", Quorum(1, create_nodes("def"), history_number=5)))
-    config = Config(cluster=ClusterConfig(nodes=create_nodes("defab")))
-    deployment = Deployment(tmp_path, config, generate_secrets(), node_name="d")
-    with pytest.raises(InvalidInputError, match="quorums of two clusters"):
-        await fetch_current_quorum(deployment)
-    del peer_records["b"]
-    assert await fetch_current_quorum(deployment) == peer_records["d"]
+async def test_first_incarnation_restarts_no_process(tmp_path):
+    synchronizer = start_synchronizer(tmp_path, "a")
+    await synchronizer.receive_quorum(quorum := replace(synchronizer.quorum, incarnation=ORIGINAL))
+    assert (synchronizer.quorum, synchronizer.abandoned_record_count) == (quorum, 0)
 
 
 @pytest.mark.parametrize("is_empty", [False, True])
-@pytest.mark.parametrize(
-    ("listed_names", "sender_name", "is_restoring", "is_adopted"),
-    [("abcd", "d", False, False), ("abcde", "d", False, True), ("abc", "b", False, True), ("abcd", "d", True, True)],
-)
-async def test_record_without_comparable_founding_members_needs_more_than_one_listed_address(
-    tmp_path, peer_records, is_empty, listed_names, sender_name, is_restoring, is_adopted
-):
-    synchronizer = create_synchronizer(tmp_path, listed_names, is_empty, is_restoring)
-    peer_records[sender_name] = Quorum(4, create_nodes("def"), history_number=7)
-    await synchronizer.exchange_quorum(create_nodes(listed_names))
-    assert (synchronizer.quorum == peer_records[sender_name]) == is_adopted
+async def test_command_selects_the_replacement_beside_a_majority_of_the_replaced(tmp_path, peer_records, is_empty):
+    create_synchronizer(tmp_path, "abdef", is_empty)
+    peer_records.update(dict.fromkeys("ab", Quorum(4, create_nodes("abc"), history_number=9, incarnation=ORIGINAL)))
+    peer_records.update(dict.fromkeys("def", Quorum(1, create_nodes("def"), history_number=5, incarnation=REPLACEMENT)))
+    config = Config(cluster=ClusterConfig(nodes=create_nodes("abdef")))
+    deployment = Deployment(tmp_path, config, generate_secrets(), node_name="a")
+    assert await fetch_current_quorum(deployment) == peer_records["d"]
 
 
 async def test_empty_members_found_no_quorum_beside_a_listed_one(tmp_path, peer_records):
@@ -272,13 +256,30 @@ async def test_empty_members_found_no_quorum_beside_a_listed_one(tmp_path, peer_
     assert synchronizer.quorum == peer_records["d"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/quorum-empty-node-proposes-rehearsal.md")
-async def test_empty_node_ignores_a_copy_on_a_proposed_member(tmp_path, peer_records):
-    config = Config(cluster=ClusterConfig(nodes=create_nodes("abcde")))
-    synchronizer = QuorumSynchronizer(Deployment(tmp_path, config, generate_secrets(), node_name="a"))
-    peer_records.update(a=synchronizer.quorum, d=Quorum(1, create_nodes("dfg")))
-    await synchronizer._try_bootstrap()
-    assert not synchronizer.quorum.is_bootstrapped()
+@pytest.mark.parametrize(("sender_id", "is_joined"), [("test", False), ("primary", True)])
+async def test_empty_node_ignores_a_copy_on_a_proposed_member(tmp_path, sender_id, is_joined):
+    """With the id of the empty node, the same record is that of its own cluster after changes of the quorum."""
+    with ExitStack() as resources:
+        nodes = tuple(NodeConfig(name, base_port=reserve_ports(1, resources)) for name in "abcdefg")
+        config = Config(cluster=ClusterConfig(nodes=nodes[:5]))
+        deployment = Deployment(tmp_path / "a", config, generate_secrets(), node_name="a")
+        sender = dataclasses.replace(deployment, data_directory=tmp_path / "d", node_name="d", cluster_id=sender_id)
+        write_quorum_file(sender, Quorum(1, (nodes[3], *nodes[5:]), incarnation=ORIGINAL))
+        synchronizer, sender_synchronizer = QuorumSynchronizer(deployment), QuorumSynchronizer(sender)
+        confirmer = BucketConfirmer(sender, sender_synchronizer)
+        async with serve_supervisor_port(sender, nodes[3], sender_synchronizer, confirmer, {}.get), synchronizer.pool:
+            await synchronizer._try_bootstrap()
+            refusal = synchronizer.pool.find_refusal(nodes, "supervisor") or ""
+        assert (synchronizer.quorum.is_bootstrapped(), "[cluster] id" in refusal) == (is_joined, not is_joined)
+
+
+def test_managed_etcd_of_a_copy_has_another_authority():
+    secrets, node = replace(generate_secrets(), next_values={"internal_token": "n" * 32}), NodeConfig("a")
+    original, copy = (secrets.bind_to_cluster(cluster_id) for cluster_id in ("primary", "test"))
+    assert set(original.list_accepted_values("internal_token")).isdisjoint(copy.list_accepted_values("internal_token"))
+    authorities = [issue_managed_credentials(node, item).ca_certificate for item in (original, copy)]
+    keys = [[item.public_key() for item in x509.load_pem_x509_certificates(data)] for data in authorities]
+    assert not any(key in keys[1] for key in keys[0])
 
 
 def test_empty_node_prefers_the_record_of_its_proposed_members():

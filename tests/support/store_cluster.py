@@ -11,7 +11,7 @@ import msgspec
 
 from expunge.cluster.credentials import generate_secrets
 from expunge.cluster.ports import reserve_ports
-from expunge.config import PORTS_PER_NODE, BucketPrefix, ClusterConfig, Config, NodeConfig, ProcessSettings, S3Config
+from expunge.config import PORTS_PER_NODE, ClusterConfig, Config, NodeConfig, ProcessSettings, S3Config
 from expunge.control.replicas import get_placement_group, rank_nodes
 from expunge.data.objects.shard_manifest import CheckpointEntry, Partition, Segment, ShardManifest
 from expunge.errors import ForbiddenError, UnavailableError
@@ -148,8 +148,8 @@ class StoreCluster:
             secrets=self._secrets,
             start_id=self.start_id,
             trusts_disk=self.trusts_disk,
-            bucket_prefix=BucketPrefix("cluster", ("test",)),
-            is_local_cluster=self.s3 is not None,  # No supervisor runs, so none could report its endpoint.
+            bucket_prefix="cluster",
+            is_local_cluster=self.s3 is not None,  # No supervisor runs, so none could confirm the bucket.
         )
 
     async def _run_store(self, index: int) -> None:

@@ -1,6 +1,5 @@
 """A cluster keeps its archive and its bucket prefix when its machines or its path change, and a copy gets neither."""
 
-import json
 import shutil
 import subprocess
 from contextlib import ExitStack, closing, suppress
@@ -14,12 +13,13 @@ from expunge.cluster.deployment import resolve_local_deployment
 from expunge.cluster.ports import reserve_ports
 from expunge.cluster.process_group import ProcessGroup
 from expunge.cluster.temporary import EXPUNGE_COMMAND, TEMPORARY_ARCHIVE_NAME, TemporaryCluster
-from expunge.config import BucketPrefix, S3Config
+from expunge.config import S3Config
 from expunge.errors import ExpungeError, InvariantError, UnavailableError
 from expunge.protocol import GetLedgerHead
 from expunge.services.leader_client import LeaderClient
 from expunge.storage.objects.restore_files import RESTORE_MARKER_FILE_NAME
 from expunge.transport.rpc import RpcPool
+from faults.cluster import read_prefix_name
 from tests.support.commands import get_json_output, run_expunge
 from tests.support.disks import create_canary, replace_directory
 from tests.support.system import SHARD_COUNT, create_config, send_request
@@ -207,7 +207,6 @@ def test_new_node_takes_the_bucket_prefix_of_the_cluster(nodes, garage, is_clust
     nodes.cluster_keys += garage.format_config().removeprefix("[cluster]\n")
     nodes.client_name = "d"
     nodes.start_nodes("abc", "abc")
-    (owner_key,) = (key for key in find_objects(garage, b"locations") if "-owners/" in key)
     if not is_cluster_running:
         nodes.stop_nodes("abc")
     nodes.launch_nodes("d", "cde")
@@ -217,8 +216,7 @@ def test_new_node_takes_the_bucket_prefix_of_the_cluster(nodes, garage, is_clust
     wait_until(lambda: nodes.is_listening("d"), 400)
     with nodes.create_client() as client:
         client.ingest([create_canary("u1") | {"text": "joinedrecord"}])
-    assert list_prefixes(garage, "joinedrecord") == {owner_key.rpartition("/")[2]}
-    assert [key for key in find_objects(garage, b"locations") if "-owners/" in key] == [owner_key]
+    assert list_prefixes(garage, "joinedrecord") == {read_prefix_name(nodes.directory / name) for name in "abcd"}
 
 
 def test_new_node_with_another_archive_or_object_store_is_refused(nodes, garage):
@@ -237,21 +235,18 @@ def test_new_node_with_another_archive_or_object_store_is_refused(nodes, garage)
         wait_until(lambda: len(client.get_status().nodes) == 4)
 
 
-def test_replacement_with_an_adopted_prefix_has_the_archive(nodes, garage, tmp_path):
+def test_replacement_elsewhere_has_the_archive_and_the_bucket_prefix(nodes, garage, tmp_path):
     nodes.cluster_keys += garage.format_config().removeprefix("[cluster]\n")
     nodes.start_nodes("c", "c")
     purge_user_without_records(nodes, "u1")
-    prefix_name = json.loads((tmp_path / "c" / "bucket.json").read_text())["prefix"]["name"]
+    with nodes.create_client() as client:
+        client.ingest([create_canary("u2")])
     nodes.wipe_nodes("c")
     nodes.client_name = "x"
     nodes.start_nodes("x", "x", "--restore")
-    nodes.wipe_nodes("x")
-    arguments = ["adopt-prefix", prefix_name, "--config", tmp_path / "x.toml", "--data-directory", tmp_path / "x"]
-    get_json_output(*arguments)
-    nodes.start_nodes("x", "x", "--restore")
     arguments = ["restore", "--config", tmp_path / "x.toml", "--from-disks", "--allow-lost-ledger"]
     refusal = run_expunge(*arguments, "--data-directory", tmp_path / "x")
-    nodes.run_command(*arguments, "--replace")
+    assert nodes.run_command(*arguments, "--replace")["record_count"] == 1
     nodes.stop_nodes("x")
     nodes.start_nodes("x", "x")
     assert count_suppressed_records(nodes, "u1") == 1
@@ -379,7 +374,7 @@ async def test_process_with_another_specification_model_version_or_key_cannot_ca
 async def test_process_with_another_object_store_finds_no_leader(start_cluster):
     settings = resolve_local_deployment(start_cluster(create_config(), node_count=1).data_directory).list_processes()[0]
     s3_cluster = replace(settings.config.cluster, s3=S3Config("http://127.0.0.1:1", "bucket"))
-    s3_config, prefix = replace(settings.config, cluster=s3_cluster), BucketPrefix("name", ())
+    s3_config, prefix = replace(settings.config, cluster=s3_cluster), "name"
     async with RpcPool(settings.secrets.internal_token, None) as pool:
         await LeaderClient(pool, settings).call(GetLedgerHead(), WAIT_SECONDS)
         with pytest.raises(UnavailableError, match="no leader answered"):

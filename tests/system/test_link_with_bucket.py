@@ -22,7 +22,6 @@ def test_empty_directory_that_takes_the_archive_takes_the_bucket_prefix(tmp_path
         ingest_records(cluster)
         purge_user_without_records(cluster, "u1")
         cluster.stop()
-        (owner_key,) = (key for key in mock_s3.objects.copy() if "-owners/" in key)
         new_target.mkdir()
         shutil.copy(old_target / "secrets.json", new_target)
         shutil.rmtree(old_target)
@@ -32,8 +31,8 @@ def test_empty_directory_that_takes_the_archive_takes_the_bucket_prefix(tmp_path
             cluster.start()
         cluster.start("--moved")
         cluster.stop()
-        get_json_output("adopt-prefix", owner_key.rpartition("/")[2], "--data-directory", link_path)
-        assert [key for key in mock_s3.objects.copy() if "-owners/" in key] == [owner_key]
-        get_json_output("restore", "--from-disks", "--allow-lost-ledger", "--data-directory", link_path)
+        arguments = ["restore", "--from-disks", "--allow-lost-ledger", "--data-directory", link_path]
+        assert get_json_output(*arguments)["record_count"] > 0
+        assert len([key for key in mock_s3.objects.copy() if "-claims/" in key]) == 1
         cluster.start()
         assert count_suppressed_records(cluster, "u1") == 1

@@ -33,7 +33,6 @@ def nodes(tmp_path):
         yield nodes
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/quorum-old-machine-does-not-join.md")
 def test_old_member_joins_the_restored_cluster(nodes):
     nodes.run_command("quorum", "add", "x")
     nodes.launch_nodes("a", "defxa")

@@ -6,9 +6,9 @@ import pytest
 
 from expunge.cluster.ports import reserve_ports
 from expunge.storage.quorum_view import QUORUM_FILE_NAME, read_quorum_file
+from faults.cluster import read_prefix_name
 from tests.support.waiting import wait_until
 from tests.system.test_cluster_identity import NodeSet
-from tests.system.test_restore_with_late_survivor import read_prefix_name
 
 
 @pytest.fixture
@@ -59,13 +59,13 @@ def test_empty_member_that_reaches_only_a_copy_waits_for_its_peers(nodes, garage
     members = read_quorum(nodes, "a").members
     nodes.stop_nodes("abc")
     nodes.wipe_nodes("a")
-    original_keys, nodes.cluster_keys = nodes.cluster_keys, 'ledger_archive = "other-archive"\n' + bucket_keys
+    original_keys, nodes.cluster_keys = nodes.cluster_keys, 'id = "test"\n' + nodes.cluster_keys
     nodes.start_nodes("dex", "dex")
     nodes.cluster_keys = original_keys
     nodes.launch_nodes("a", "abcd")
     wait_until(lambda: any(text in nodes.read_log("a") for text in ("waiting for ['b', 'c']", "members are d")))
     assert "members are d" not in nodes.read_log("a"), "a has adopted the quorum of the copy"
-    assert read_prefix_name(nodes, "a") == read_prefix_name(nodes, "b")
+    assert read_prefix_name(nodes.directory / "a") == read_prefix_name(nodes.directory / "b")
     nodes.start_nodes("bc", "abcd")
     wait_until(lambda: nodes.is_listening("a"))
     assert read_quorum(nodes, "a").members == members

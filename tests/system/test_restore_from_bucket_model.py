@@ -2,7 +2,7 @@
 
 from contextlib import ExitStack
 
-from expunge.storage.bucket.owners import IDENTITY_FILE_NAME
+from expunge.services.store.identity_copy import IDENTITY_FILE_NAME
 from tests.support.commands import run_expunge
 from tests.support.garage import format_s3_config
 from tests.support.system import create_records

@@ -1,21 +1,15 @@
-"""Two of three machines are lost, and their replacements choose a bucket prefix before the survivor starts."""
+"""Two of three machines are lost, and their replacements start before the survivor."""
 
-import json
 import shutil
 from contextlib import ExitStack
 
-import obstore
 import pytest
 
-from expunge.storage.bucket.s3_client import create_store
-from tests.support.commands import get_json_output, run_expunge
+from faults.cluster import read_prefix_name
+from tests.support.commands import run_expunge
 from tests.support.disks import create_canary
 from tests.support.waiting import wait_until
 from tests.system.test_cluster_identity import NodeSet
-
-
-def read_prefix_name(nodes, name):
-    return json.loads((nodes.directory / name / "bucket.json").read_text())["prefix"]["name"]
 
 
 @pytest.fixture
@@ -34,7 +28,6 @@ def nodes(tmp_path, garage):
         shutil.rmtree(tmp_path / "c" / "c" / "etcd")
         nodes.launch_nodes("de", "cde", "--restore")
         wait_until(lambda: all("waiting for" in nodes.read_log(name) for name in "de"))
-        assert read_prefix_name(nodes, "d") != read_prefix_name(nodes, "c")
         yield nodes
 
 
@@ -51,20 +44,13 @@ def list_restore_arguments(nodes):
     ]
 
 
-def test_replacements_join_the_prefix_of_the_survivor(nodes):
-    prefix_name = read_prefix_name(nodes, "c")
+def test_replacements_use_the_prefix_of_the_survivor(nodes):
+    prefix_name = read_prefix_name(nodes.directory / "c")
     nodes.launch_nodes("c", "cde", "--restore")
     # The restore is refused until every node has started.
     wait_until(lambda: run_expunge(*list_restore_arguments(nodes)).returncode == 0, 400)
     nodes.stop_nodes("cde")
-    assert [read_prefix_name(nodes, name) for name in "cde"] == [prefix_name] * 3
+    assert [read_prefix_name(nodes.directory / name) for name in "cde"] == [prefix_name] * 3
     nodes.start_nodes("cde", "cde")
     with nodes.create_client() as client:
         assert client.erase(["early", "late"], wait="retrained").matched_records == 2
-
-
-def test_restore_is_refused_while_the_nodes_have_objects_under_two_prefixes(nodes, garage):
-    obstore.put(create_store(garage.config, read_prefix_name(nodes, "d"), 10, 10), "batches/1-batch", b"batch")
-    nodes.launch_nodes("c", "cde", "--restore")
-    wait_until(lambda: "is waiting" in nodes.read_log("c"))
-    assert "different bucket prefixes" in get_json_output(*list_restore_arguments(nodes), expected_status=1)["error"]

@@ -7,11 +7,9 @@ from contextlib import ExitStack
 
 import pytest
 
-from tests.support.commands import run_expunge
 from tests.support.disks import create_canary
 from tests.support.waiting import wait_until
 from tests.system.test_cluster_identity import NodeSet
-from tests.system.test_restore_with_late_survivor import read_prefix_name
 
 # Extends the 10 s for which `replace_lost_members` waits for the nodes, until stdin is closed.
 PAUSING_COMMAND = """
@@ -61,7 +59,7 @@ def test_restore_keeps_the_records_of_a_survivor_that_starts_after_the_command(g
     shutil.rmtree(nodes.directory / "archive")
     command = [sys.executable, "-c", PAUSING_COMMAND, *arguments]
     nodes.launch_nodes("de", "cde")
-    wait_until(lambda: all((nodes.directory / name / "bucket.json").exists() for name in "de"))
+    wait_until(lambda: all((nodes.directory / name / "specification.json").exists() for name in "de"))
     nodes.launch_nodes("c", "cde")
     wait_until(lambda: all("members are a, b, c" in nodes.read_log(name) for name in "de"))
     nodes.stop_nodes("cde")
@@ -70,8 +68,6 @@ def test_restore_keeps_the_records_of_a_survivor_that_starts_after_the_command(g
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as process:
         process.stdout.readline()
         nodes.launch_nodes("c", "cde", "--restore")
-        wait_until(lambda: len({read_prefix_name(nodes, name) for name in "cde"}) == 1)
+        wait_until(lambda: "is waiting" in nodes.read_log("c"))
         output, _ = process.communicate(timeout=300)
-    assert process.returncode == 1, output
-    # The restore is refused, and prints no result, until every node has restarted with the common prefix.
-    assert "Restored 2 records" in wait_until(lambda: run_expunge(*arguments).stdout, 400)
+    assert process.returncode == 0 and "Restored 2 records" in output, output

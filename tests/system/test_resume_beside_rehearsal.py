@@ -16,13 +16,14 @@ def nodes(tmp_path):
         nodes.cluster_keys += "quorum_size = 3\n"
         nodes.start_nodes("abc", "abcde")
         nodes.stop_nodes("abc")
+        original_keys, nodes.cluster_keys = nodes.cluster_keys, nodes.cluster_keys + 'id = "test"\n'
         nodes.start_nodes("dex", "dex")
+        nodes.cluster_keys = original_keys
         nodes.launch_nodes("ab", "abcde")
         wait_until(lambda: all("is waiting" in nodes.read_log(name) for name in "ab"))
         yield nodes
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/quorum-resume-refused-beside-rehearsal.md")
 def test_resume_ignores_the_quorum_of_a_rehearsal(nodes):
     result = run_expunge("quorum", "resume", "--data-directory", nodes.directory / "a")
     assert result.returncode == 0, result.stderr

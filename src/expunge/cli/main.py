@@ -45,7 +45,6 @@ COMMANDS = (
     ("backup", "backup", "Write the records, models and ledger to a directory."),
     ("restore", "restore", "Rebuild a stopped cluster from its disks or a backup, and keep its erasures."),
     ("accept-recovery", "accept_recovery", "Print what the last recovery lost, and clear its health problem."),
-    ("adopt-prefix", "adopt_prefix", "Transfer a prefix of the S3 bucket to a cluster that has moved."),
     ("remove-node", "remove_node", "Declare a node's disk destroyed."),
     ("quorum", "quorum", "Add or remove a member of the quorum, or resume it with one absent."),
 )

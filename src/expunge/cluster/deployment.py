@@ -7,7 +7,7 @@ import tomllib
 from dataclasses import dataclass, field
 from pathlib import Path
 from secrets import token_hex
-from typing import TYPE_CHECKING, Literal, get_args
+from typing import Literal, get_args
 
 import msgspec
 from msgspec.structs import asdict, replace
@@ -24,7 +24,6 @@ from expunge.config import (
     FIRST_QUORUM_GENERATION,
     MIN_QUORUM_SIZE,
     PORTS_PER_NODE,
-    BucketPrefix,
     Config,
     NodeConfig,
     ProcessRole,
@@ -43,12 +42,9 @@ from expunge.errors import InvalidInputError
 from expunge.format_versions import CLUSTER_FILE_FORMAT, QUORUM_FILE_FORMAT
 from expunge.formats import ClusterIdentity
 from expunge.identity.claims import Location, RestoreMode
-from expunge.storage.archive.location import create_directory_location
+from expunge.storage.archive.location import create_directory_location, create_quorum_location
 from expunge.storage.archive.records import NO_LOCATION
 from expunge.storage.quorum_view import QUORUM_FILE_NAME, QuorumFile, read_quorum_file
-
-if TYPE_CHECKING:
-    from expunge.cluster.bucket_binding import BucketBinder
 
 STORED_CLUSTER_FILE_NAME = "specification.json"
 SECRETS_FILE_NAME = "secrets.json"
@@ -76,6 +72,8 @@ class StoredCluster(msgspec.Struct, frozen=True):
     cluster_id: str | None = None
     # Where a directory of `expunge up` last started.
     location: Location | None = None
+    # See `ProcessSettings.bucket_prefix`. With it, a start does not need the bucket.
+    bucket_prefix: str | None = None
 
 
 @dataclass(frozen=True)
@@ -105,9 +103,29 @@ class Deployment:
     config_file: str | None = field(default=None, compare=False)
 
     @functools.cached_property
-    def bucket_prefix(self) -> BucketPrefix | None:
-        """The prefix of the `s3` object store. The first access records this deployment as its owner."""
-        return self.create_bucket_binder().bind_prefix(self.is_restoring) if self.config.cluster.s3 else None
+    def bound_secrets(self) -> Secrets:
+        """The secrets for connections between the processes of this cluster."""
+        return self.secrets.bind_to_cluster(self.cluster_id)
+
+    @functools.cached_property
+    def bucket_prefix(self) -> str | None:
+        """The prefix of the `s3` object store. A first start looks for one that an earlier release has created."""
+        cluster, stored = self.config.cluster, read_stored_cluster(self.data_directory)
+        if cluster.s3 is None:
+            return None
+        if stored and stored.bucket_prefix and stored.cluster_id == self.cluster_id:
+            return stored.bucket_prefix
+        from expunge.storage.bucket.old_prefixes import OldPrefixes  # Other deployments need not import obstore.
+
+        location, last_location = create_directory_location(self.data_directory), None
+        if self.node_name:
+            location = create_quorum_location(self.read_quorum(), cluster.nodes)
+            last_location = create_quorum_location(Quorum(1, stored.config.cluster.nodes), ()) if stored else None
+        prefixes = OldPrefixes(cluster.s3, self.secrets, self.cluster_id, location)
+        if stored is None or stored.bucket_prefix or self.restore_mode == "copy":
+            return prefixes.link_empty_directory(cluster.migrated_bucket_prefix)
+        is_moved = self.is_moved or self.restore_mode == "replace"
+        return prefixes.link_directory(self.data_directory, last_location, is_moved)
 
     @functools.cached_property
     def trainer_count(self) -> int:
@@ -116,15 +134,6 @@ class Deployment:
 
     def _count_local_nodes(self) -> int:
         return 1 if self.node_name else len(self.config.cluster.nodes)
-
-    def create_bucket_binder(self) -> "BucketBinder":
-        from expunge.cluster.bucket_binding import BucketBinder  # Other deployments need not import obstore.
-
-        stored = read_stored_cluster(self.data_directory)
-        stored_cluster = stored.config.cluster if stored else None
-        return BucketBinder(
-            self.data_directory, self.config.cluster, self.secrets, self.node_name, stored_cluster, self.read_quorum()
-        )
 
     def inherit_specification(self, source: TrainingSpecification | None) -> "Deployment":
         """Return this deployment with `omitted_keys` from the `source` of an existing cluster, or of a new one."""
@@ -181,7 +190,7 @@ class Deployment:
                 node_directory=str(self.data_directory / node.name),
                 sqlite_path=str(sqlite_path) if sqlite_path else None,
                 config=self.config,
-                secrets=self.secrets,
+                secrets=self.bound_secrets,
                 model_version=stored.model_version if stored else "",
                 model_error=self.model_error,
                 is_restoring=self.is_restoring,
@@ -339,12 +348,12 @@ def store_deployment(deployment: Deployment, model_version: str) -> None:
     )
     current = replace(current, omitted_keys=deployment.omitted_keys, has_quorum_file=True)
     location = None if deployment.node_name else create_directory_location(deployment.data_directory)
-    current = replace(current, cluster_id=deployment.cluster_id, location=location)
+    current = replace(
+        current, cluster_id=deployment.cluster_id, location=location, bucket_prefix=deployment.bucket_prefix
+    )
     # A directory of release 0.1 that is resumed without --config has no other copy of its keys.
     if deployment.config_file and _list_s3_sections(deployment.config):
         current = replace(current, config=_remove_s3_keys(deployment.config), config_file=deployment.config_file)
-    # The prefix is bound first, because a stored cluster without a binding counts as one of release 0.1.
-    _ = deployment.bucket_prefix
     # The equality of nodes ignores their zones.
     if deployment.is_moved or msgspec.to_builtins(current) != msgspec.to_builtins(stored):
         # The quorum comes first, because `read_quorum` derives it from the configuration that is replaced next.

@@ -5,6 +5,7 @@ from pathlib import Path
 from expunge.cluster.credentials import read_secrets
 from expunge.cluster.deployment import SECRETS_FILE_NAME, Deployment, read_stored_cluster
 from expunge.cluster.quorum_synchronizer import fetch_current_quorum
+from expunge.config import DEFAULT_CLUSTER_ID
 from expunge.control.quorum.changes import compute_majority_size
 from expunge.errors import InvalidInputError, UnavailableError
 from expunge.storage.quorum_view import DeclareDiskCurrent, ExchangeQuorum
@@ -18,8 +19,10 @@ async def declare_running_disks_current(data_directory: Path) -> list[str]:
     if (stored := read_stored_cluster(data_directory)) is None:
         raise InvalidInputError(f"{data_directory} holds no cluster: pass the --data-directory of `expunge node`")
     secrets = read_secrets(Path(stored.config.cluster.secrets_file or data_directory / SECRETS_FILE_NAME))
-    quorum = await fetch_current_quorum(Deployment(data_directory, stored.config, secrets, stored.node_name))
-    async with RpcPool(secrets.internal_token, stored.config.cluster.tls) as pool:
+    cluster_id = stored.cluster_id or DEFAULT_CLUSTER_ID
+    deployment = Deployment(data_directory, stored.config, secrets, stored.node_name, cluster_id=cluster_id)
+    quorum = await fetch_current_quorum(deployment)
+    async with RpcPool(deployment.bound_secrets.internal_token, stored.config.cluster.tls) as pool:
         nodes = await pool.call_nodes(quorum.members, "supervisor", ExchangeQuorum(quorum), CALL_TIMEOUT_SECONDS)
         if len(nodes) < compute_majority_size(len(quorum.members)):
             absent_names = [node.name for node in quorum.members if node not in nodes]

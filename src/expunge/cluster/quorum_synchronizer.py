@@ -5,10 +5,10 @@ started. So every node keeps the record on its disk, and `select_newest_quorum` 
 
 After a rollback, a node that was absent may have a later generation of the abandoned history. The members have raised
 `Quorum.history_number` by then, so that node adopts their record, and discards what it has derived from its own.
+So does a node of a replaced incarnation. A copy of the cluster has another id, so no connection to it succeeds.
 """
 
 import asyncio
-import itertools
 import logging
 import random
 import time
@@ -20,11 +20,11 @@ from msgspec.structs import replace
 
 from expunge.cluster.deployment import Deployment, write_quorum_file
 from expunge.config import FIRST_QUORUM_GENERATION, NodeConfig, Quorum
-from expunge.control.quorum.changes import compute_majority_size
-from expunge.errors import ExpungeError, ForbiddenError, InvalidInputError, UnavailableError
+from expunge.errors import ExpungeError, ForbiddenError, UnavailableError
+from expunge.identity.claims import Incarnation
 from expunge.storage.disk.durability import create_disk_error, sync_path
 from expunge.storage.metadata.interface import MetadataStore
-from expunge.storage.quorum_view import QUORUM_KEY, DeclareDiskCurrent, ExchangeQuorum, JoinRestoredCluster
+from expunge.storage.quorum_view import QUORUM_KEY, DeclareDiskCurrent, ExchangeQuorum
 from expunge.transport.rpc import RpcPool
 
 logger = logging.getLogger(__name__)
@@ -47,22 +47,23 @@ class QuorumSynchronizer:
         # How often `quorum` has proved to be from an abandoned history. A process cannot follow such a change.
         self.abandoned_record_count = 0
         self.is_disk_declared_current = False
-        self.pool = RpcPool(deployment.secrets.internal_token, deployment.config.cluster.tls)
+        self.pool = RpcPool(deployment.bound_secrets.internal_token, deployment.config.cluster.tls)
         self._deployment = deployment
         self._file_lock = asyncio.Lock()
         self._start_commit_deadline = 0.0
 
-    async def adopt_quorum(self, quorum: Quorum, ignores_rank: bool = False) -> None:
-        """Store `quorum` if it is newer, or with `ignores_rank`. It is durable before any process acts on it."""
+    async def adopt_quorum(self, quorum: Quorum) -> None:
+        """Store `quorum` if it is newer. It is durable before any process acts on it."""
         deployment = self._deployment
         if deployment.node_name is None and not set(quorum.members) <= set(deployment.config.cluster.nodes):
             # A copy of this data directory has the same secrets, and has stored this cluster's addresses.
             raise ForbiddenError(f"the members {quorum.members} are not nodes of this cluster of `expunge up`")
         async with self._file_lock:
-            if quorum.get_rank() <= self.quorum.get_rank() and not ignores_rank:
+            if quorum.get_rank() <= self.quorum.get_rank():
                 return
             is_changed = self._has_other_content(quorum)
-            is_abandoned = is_changed and (ignores_rank or quorum.generation <= self.quorum.generation)
+            is_replaced = 0 < self.quorum.incarnation.number < quorum.incarnation.number
+            is_abandoned = is_changed and (is_replaced or quorum.generation <= self.quorum.generation)
             try:
                 await self._write_file(quorum, self.is_disk_declared_current, resets_etcd_member=is_abandoned)
             except UnavailableError as error:
@@ -71,7 +72,7 @@ class QuorumSynchronizer:
                 # A starting peer needs this node's answer, also while its disk is full.
                 logger.warning("cannot store history_number=%d: %s", quorum.history_number, error)
             if is_abandoned:
-                logger.warning("this disk's quorum is from a history that the cluster has abandoned in a rollback")
+                logger.warning("this disk's quorum is from a history that the cluster has abandoned")
                 self.abandoned_record_count += 1
             if quorum.members != self.quorum.members:
                 logger.info("the quorum's members are %s", ", ".join(node.name for node in quorum.members))
@@ -103,7 +104,8 @@ class QuorumSynchronizer:
         return quorum if is_committed else None
 
     def _has_other_content(self, quorum: Quorum) -> bool:
-        return replace(quorum, history_number=self.quorum.history_number) != self.quorum
+        own = self.quorum
+        return (quorum.generation, quorum.members, quorum.change) != (own.generation, own.members, own.change)
 
     async def _adopt_peer_quorum(self, quorum: Quorum) -> None:
         """The etcd member may have started a new history, which `commit_start` is about to rank above `quorum`."""
@@ -116,24 +118,11 @@ class QuorumSynchronizer:
         await self.adopt_quorum(quorum)
 
     async def receive_quorum(self, quorum: Quorum) -> None:
-        """Adopt a caller's record. The caller may be a copy of this cluster at other addresses, with its secrets."""
+        """Adopt a caller's record. A raw copy of this cluster's disks has its id, and may call its addresses."""
         known_nodes = {*self.quorum.list_nodes(), *self._deployment.config.cluster.nodes}
         if quorum.get_rank() > self.quorum.get_rank() and known_nodes.isdisjoint(quorum.members):
             raise ForbiddenError(f"none of the members {quorum.members} is in this node's quorum or configuration")
         await self._adopt_peer_quorum(select_newest_quorum(self.quorum, [quorum]))
-
-    async def join_restored_cluster(self, request: JoinRestoredCluster) -> None:
-        """Adopt the record of a restore if `nodes` lists all of its members, and not all of this node's."""
-        nodes = set(self._deployment.config.cluster.nodes)
-        is_replacement = nodes.issuperset(request.quorum.members) and not nodes.issuperset(self.quorum.members)
-        is_disjoint = set(request.quorum.list_nodes()).isdisjoint(self.quorum.list_nodes())
-        if is_replacement and is_disjoint and self._deployment.is_restoring:
-            # A majority of the old members raises its own history number when it starts for the restore.
-            await self.adopt_quorum(request.quorum, ignores_rank=True)
-
-    def _is_majority_configured(self, quorum: Quorum) -> bool:
-        configured_members = set(quorum.members) & set(self._deployment.config.cluster.nodes)
-        return len(configured_members) >= compute_majority_size(len(quorum.members))
 
     async def declare_disk_current(self, request: DeclareDiskCurrent) -> None:
         async with self._file_lock:
@@ -144,23 +133,15 @@ class QuorumSynchronizer:
     async def exchange_quorum(self, nodes: Iterable[NodeConfig]) -> dict[NodeConfig, Quorum]:
         """Return the record of each of `nodes` that answers, after adopting the newest."""
         records = await fetch_quorum_records(self.pool, self.quorum, nodes)
-        candidates = [record for sender, record in records.items() if not self._may_be_rehearsal(sender, record)]
-        await self._adopt_peer_quorum(select_newest_quorum(self.quorum, candidates))
+        await self._adopt_peer_quorum(select_newest_quorum(self.quorum, records.values()))
         return records
 
-    def _may_be_rehearsal(self, sender: NodeConfig, record: Quorum) -> bool:
-        """Return whether only the address of `sender`, which may have left the cluster, links `record` to this node."""
-        # A restore waits for every configured node, and the only survivor's record may name none of them.
-        if self._deployment.is_restoring or (record.founding_members and self.quorum.is_bootstrapped()):
-            return False
-        is_unrelated = {sender, *record.list_nodes()}.isdisjoint(self.quorum.list_nodes())
-        return is_unrelated and not self._is_majority_configured(record)
-
     async def exchange_with_non_members(self) -> None:
-        """Every member may have a record of the same abandoned history. A configured address may also run a copy."""
-        nodes = set(self._deployment.config.cluster.nodes) - set(self.quorum.list_nodes())
-        records = await fetch_quorum_records(self.pool, self.quorum, nodes)
-        await self._adopt_peer_quorum(_select_overlapping_quorum(self.quorum, records.values()))
+        """Every member may have a record of the same abandoned history."""
+        await self.exchange_quorum(self._list_non_members())
+
+    def _list_non_members(self) -> list[NodeConfig]:
+        return [node for node in self._deployment.config.cluster.nodes if node not in self.quorum.list_nodes()]
 
     async def follow_peers(self) -> None:
         """Run until cancelled. The leader sends each change to every node, so this serves a node that missed one."""
@@ -182,8 +163,10 @@ class QuorumSynchronizer:
 
     async def _exchange_with_one_member(self) -> None:
         peers = [node for node in self.quorum.members if node.name != self._deployment.node_name]
+        # The members of a replaced incarnation would otherwise hear only each other.
+        non_members = self._list_non_members()
         for peer in random.sample(peers, len(peers)):
-            if await self.exchange_quorum([peer]):
+            if peer in await self.exchange_quorum([peer, *random.sample(non_members, min(len(non_members), 1))]):
                 return
         # Every member that this node knows may have been replaced while it was down.
         await self.exchange_quorum(self._deployment.config.cluster.nodes)
@@ -198,11 +181,7 @@ class QuorumSynchronizer:
             absent_nodes = set(self._deployment.config.cluster.nodes) - {*records, *proposal.members}
             missing_names += sorted(node.name for node in absent_nodes)
         if not missing_names and not self.quorum.is_bootstrapped():
-            # No member knows another record, so one that `exchange_quorum` has ignored may be this cluster's.
-            newest = select_newest_quorum(proposal, records.values())
-            await self.adopt_quorum(
-                newest if newest.is_bootstrapped() else Quorum(FIRST_QUORUM_GENERATION, proposal.members)
-            )
+            await self.adopt_quorum(Quorum(FIRST_QUORUM_GENERATION, proposal.members))
         return missing_names
 
     async def _write_file(self, quorum: Quorum, is_trusted: bool, resets_etcd_member: bool = False) -> None:
@@ -222,26 +201,17 @@ class QuorumSynchronizer:
 
 
 def select_newest_quorum(quorum: Quorum, records: Collection[Quorum]) -> Quorum:
-    """Return the newest of `quorum` and `records`. A record that shares no node with it must descend from it.
-
-    A copy of the cluster at other addresses has its secrets, and a higher history number if it has started later.
-    """
-    newest = _select_overlapping_quorum(quorum, records)
-    return max([newest, *(record for record in records if _may_descend_from(record, newest))], key=Quorum.get_rank)
-
-
-def _may_descend_from(record: Quorum, quorum: Quorum) -> bool:
-    founding_members = set(record.founding_members)
-    return record.generation > quorum.generation and (
-        not (founding_members and quorum.is_bootstrapped())
-        or founding_members == set(quorum.founding_members)
-        or not founding_members.isdisjoint(quorum.list_nodes())
-    )
-
-
-def _select_overlapping_quorum(quorum: Quorum, records: Iterable[Quorum]) -> Quorum:
+    """Return the newest of `quorum` and `records`. A record that shares no node with it must succeed it."""
     nodes = set(quorum.list_nodes())
-    return max([quorum, *(record for record in records if nodes & set(record.list_nodes()))], key=Quorum.get_rank)
+    newest = max([quorum, *(record for record in records if nodes & set(record.list_nodes()))], key=Quorum.get_rank)
+    return max([newest, *(record for record in records if _is_successor(record, newest))], key=Quorum.get_rank)
+
+
+def _is_successor(record: Quorum, quorum: Quorum) -> bool:
+    """Any start creates a first incarnation, so two clusters whose operator gave them one id stay apart."""
+    if record.incarnation.number > max(quorum.incarnation.number, 1):
+        return True
+    return quorum.incarnation in (record.incarnation, Incarnation()) and record.generation > quorum.generation
 
 
 async def fetch_quorum_records(pool: RpcPool, quorum: Quorum, nodes: Iterable[NodeConfig]) -> dict[NodeConfig, Quorum]:
@@ -253,28 +223,7 @@ async def fetch_quorum_records(pool: RpcPool, quorum: Quorum, nodes: Iterable[No
 async def fetch_current_quorum(deployment: Deployment) -> Quorum:
     """Return the newest record of any running node, for a command that runs beside them."""
     quorum = deployment.read_quorum()
-    async with RpcPool(deployment.secrets.internal_token, deployment.config.cluster.tls) as pool:
+    async with RpcPool(deployment.bound_secrets.internal_token, deployment.config.cluster.tls) as pool:
         nodes = {*deployment.config.cluster.nodes, *quorum.members}
         records = await fetch_quorum_records(pool, quorum, nodes)
-    _check_single_cluster(records)
     return select_newest_quorum(quorum, records.values())
-
-
-def _check_single_cluster(records: dict[NodeConfig, Quorum]) -> None:
-    """Refuse two unrelated quorums with a running majority each. A command reads the ledger of only one."""
-    names_by_members: dict[frozenset[NodeConfig], list[str]] = {}
-    for node, record in records.items():
-        if record.is_bootstrapped() and node in record.members:
-            names_by_members.setdefault(frozenset(record.members), []).append(node.name)
-    majorities = {
-        members: sorted(names)
-        for members, names in names_by_members.items()
-        if len(names) >= compute_majority_size(len(members))
-    }
-    for first, second in itertools.combinations(majorities, 2):
-        if first.isdisjoint(second):
-            raise InvalidInputError(
-                f"{majorities[first]} and {majorities[second]} are the quorums of two clusters, whose erasures may"
-                " differ. Stop a rehearsal. Stop and empty replacements that have never held records or erasures."
-                " Otherwise put the current cluster first in `nodes`, and run only one old member for each merge"
-            )

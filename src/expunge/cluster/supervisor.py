@@ -12,7 +12,6 @@ from pathlib import Path
 from typing import TYPE_CHECKING
 
 import msgspec
-from msgspec.structs import replace
 
 from expunge.client.description import DESCRIPTION_FILE_NAME, ClusterDescription, ProcessDescription
 from expunge.cluster.archive_location import check_archive_location
@@ -30,10 +29,9 @@ from expunge.cluster.sqlite_lock import watch_write_lock
 from expunge.cluster.supervisor_server import serve_supervisor_port
 from expunge.cluster.validation import check_machine
 from expunge.config import NodeConfig, ProcessSettings, Role
-from expunge.errors import ExpungeError, InvalidInputError
-from expunge.services.identity import describe_object_store
+from expunge.errors import ExpungeError
 from expunge.services.leader_client import LeaderClient
-from expunge.services.peer_storage import check_peer_archive, wait_for_cluster_storage
+from expunge.services.peer_storage import check_peer_archive, check_peer_object_store
 from expunge.services.trainer.heartbeats import MONITOR_INTERVAL_SECONDS, HeartbeatMonitor
 
 if TYPE_CHECKING:
@@ -277,27 +275,10 @@ def run_deployment(deployment: Deployment, on_ready: Callable[[ClusterDescriptio
             next_deployment = asyncio.run(_supervise_until_signal(next_deployment, launcher, on_ready))
 
 
-async def _join_object_store(deployment: Deployment) -> bool:
-    """Return whether this node has had to change to the cluster's bucket prefix, or raise InvalidInputError."""
-    settings = deployment.list_processes()[0]
-    report = await wait_for_cluster_storage(settings)
-    if report.object_store == describe_object_store(settings):
-        return False
-    prefix = report.bucket_prefix
-    if not prefix or report.object_store != describe_object_store(replace(settings, bucket_prefix=prefix)):
-        raise InvalidInputError(
-            f"the cluster's object store is {report.object_store}, and this node's is"
-            f" {describe_object_store(settings)}: copy [cluster] object_store and [cluster.s3] from another node. For"
-            " another object_store, also use an empty data directory"
-        )
-    await asyncio.to_thread(deployment.create_bucket_binder().join_prefix, prefix)
-    return True
-
-
 async def _find_inherited_deployment(deployment: Deployment) -> Deployment | None:
-    """Return `deployment` with its bucket prefix and omitted keys from its peers, or None if that changes nothing."""
-    if deployment.node_name and await _join_object_store(deployment):
-        return dataclasses.replace(deployment)  # Without the cached prefix.
+    """Return `deployment` with its omitted keys from its peers, or None if that changes nothing."""
+    if deployment.node_name:
+        await check_peer_object_store(deployment.list_processes()[0])
     if deployment.node_name is None or deployment.is_restoring:
         return None
     identity = await wait_for_cluster_identity(deployment.list_processes()[0])

@@ -11,7 +11,7 @@ from expunge.cluster.quorum_synchronizer import QuorumSynchronizer
 from expunge.config import NodeConfig
 from expunge.errors import UnavailableError
 from expunge.services.peer_storage import GetStorageReport, StorageReport, create_storage_report
-from expunge.storage.quorum_view import DeclareDiskCurrent, ExchangeQuorum, JoinRestoredCluster, SupervisorReport
+from expunge.storage.quorum_view import DeclareDiskCurrent, ExchangeQuorum, SupervisorReport
 from expunge.transport.rpc import RpcServer
 
 if TYPE_CHECKING:
@@ -42,11 +42,10 @@ async def serve_supervisor_port(
         return create_storage_report(deployment.list_processes(synchronizer.quorum)[0])
 
     server = RpcServer(
-        deployment.secrets.list_accepted_values("internal_token"),
+        deployment.bound_secrets.list_accepted_values("internal_token"),
         deployment.config.cluster.tls,
         {
             ExchangeQuorum: exchange_quorum,
-            JoinRestoredCluster: synchronizer.join_restored_cluster,
             GetStorageReport: get_storage_report,
             **bucket_confirmer.get_handlers(),
             DeclareDiskCurrent: synchronizer.declare_disk_current,

@@ -33,7 +33,7 @@ async def check_peer_protocols(deployment: Deployment) -> None:
     The two could exchange no request, but they share etcd, where the newer one would take over the control state.
     """
     cluster = deployment.config.cluster
-    pool, refusing_names = RpcPool(deployment.secrets.internal_token, cluster.tls), []
+    pool, refusing_names = RpcPool(deployment.bound_secrets.internal_token, cluster.tls), []
 
     async def probe_node(node: NodeConfig) -> None:
         try:

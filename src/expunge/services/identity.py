@@ -21,7 +21,7 @@ def create_identity(settings: ProcessSettings) -> ClusterIdentity:
 def describe_object_store(settings: ProcessSettings) -> str:
     """Return a name that is equal on all nodes with the same object store. It omits the endpoint, which has aliases."""
     if (s3 := settings.config.cluster.s3) and settings.bucket_prefix:
-        return f"s3://{s3.bucket}/{s3.prefix}/{settings.bucket_prefix.name}"
+        return f"s3://{s3.bucket}/{s3.prefix}/{settings.bucket_prefix}"
     return "replicated"
 
 

@@ -39,12 +39,6 @@ class ExchangeQuorum(Request[SupervisorReport], frozen=True):
     quorum: Quorum
 
 
-class JoinRestoredCluster(Request[None], frozen=True):
-    """Follows the commit of a restore. Unlike in `ExchangeQuorum`, `quorum` need not descend from the node's record."""
-
-    quorum: Quorum
-
-
 class DeclareDiskCurrent(Request[None], frozen=True):
     """Has the effect of `--trust-disk` on a running supervisor."""
 

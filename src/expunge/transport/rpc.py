@@ -51,6 +51,8 @@ _PROTOCOL_MISMATCH_MESSAGE = (
     f"the protocol is not {_HANDSHAKE_LABEL}, so the two processes run different releases: stop every node and worker,"
     " and install the same release on all"
 )
+# See `Secrets.bind_to_cluster`.
+_TOKEN_MISMATCH_MESSAGE = "the [cluster] id or the internal token differs"
 _HANDSHAKE_CALL_ID = 0
 # The label of the frame with which a client abandons a BulkRead.
 _CANCEL_LABEL = "cancel"
@@ -224,7 +226,7 @@ class _ServerConnection(FrameProtocol):
             self.max_body_bytes = MAX_BODY_BYTES
             self._handshake_timer.cancel()
         else:
-            message = "the internal token differs" if label == _HANDSHAKE_LABEL else _PROTOCOL_MISMATCH_MESSAGE
+            message = _TOKEN_MISMATCH_MESSAGE if label == _HANDSHAKE_LABEL else _PROTOCOL_MISMATCH_MESSAGE
             self._send_error(_HANDSHAKE_CALL_ID, label, UnauthorizedError(message))
             self.transport.close()
 

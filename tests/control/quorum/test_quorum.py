@@ -45,9 +45,9 @@ def test_one_change_runs_at_a_time_and_is_reverted_only_before_it_is_applied():
     quorum = create_quorum("abc")
     assert plan_change(quorum, "add a") == plan_change(quorum, "remove d") == quorum
     prepared = plan_change(quorum, "add d")
-    assert prepared == Quorum(2, quorum.members, QuorumChange("add", NODES["d"]), founding_members=quorum.members)
+    assert prepared == Quorum(2, quorum.members, QuorumChange("add", NODES["d"]))
     assert plan_change(prepared, "add d") == plan_change(prepared, "add e") == prepared
-    assert plan_change(prepared, "remove d") == Quorum(3, quorum.members, founding_members=quorum.members)
+    assert plan_change(prepared, "remove d") == Quorum(3, quorum.members)
     assert plan_change(advance_change(prepared), "remove d") == advance_change(prepared)
 
 

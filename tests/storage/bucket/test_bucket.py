@@ -7,19 +7,16 @@ from urllib.parse import urlsplit
 import obstore
 import pytest
 
-from expunge.cluster.credentials import generate_secrets
-from expunge.config import BucketPrefix
 from expunge.errors import UnavailableError
 from expunge.storage.bucket import objects as bucket_module
 from expunge.storage.bucket.objects import Bucket
 
 DATA = memoryview(b"12345")
-PREFIX = BucketPrefix("cluster", ("test",))
 
 
 @pytest.fixture
 def bucket(garage):
-    return Bucket(garage.config, generate_secrets(), PREFIX)
+    return Bucket(garage.config, "cluster")
 
 
 async def test_delete_ignores_keys_that_never_existed(bucket):
@@ -41,7 +38,7 @@ async def test_environment_cannot_redirect_requests(garage, monkeypatch):
     variables = {"AWS_ENDPOINT_URL_S3": rpc_url, "AWS_SKIP_SIGNATURE": "true", "HTTP_PROXY": rpc_url, "NO_PROXY": ""}
     for name, value in variables.items():
         monkeypatch.setenv(name, value)
-    bucket = Bucket(garage.config, generate_secrets(), PREFIX)
+    bucket = Bucket(garage.config, "cluster")
     await bucket.write("key", DATA, pytest.fail)
     assert await bucket.read("key", 0, 5) == DATA
     assert variables.items() <= os.environ.items()

@@ -7,9 +7,7 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
-from expunge.cluster.credentials import generate_secrets
 from expunge.cluster.validation import check_s3_config
-from expunge.config import BucketPrefix
 from expunge.errors import InvalidInputError, NotFoundError, UnavailableError
 from expunge.storage.bucket import s3_client
 from expunge.storage.bucket.objects import Bucket
@@ -22,7 +20,7 @@ NO_KEYS = {"access_key_id": "", "secret_access_key": ""}
 
 
 def open_bucket(mock_s3, **changes):
-    return Bucket(replace(mock_s3.config, **changes), generate_secrets(), BucketPrefix("cluster", ("test",)))
+    return Bucket(replace(mock_s3.config, **changes), "cluster")
 
 
 def fail_requests(mock_s3, count, status, error_code):

@@ -1,19 +1,30 @@
 """S3 can answer a listing with status 200 and an error document."""
 
-import contextlib
 import itertools
 
 import pytest
 
 from expunge.cluster.credentials import generate_secrets
-from expunge.config import BucketPrefix
-from expunge.errors import UnavailableError
+from expunge.errors import InvalidInputError, UnavailableError
+from expunge.identity.claims import Location
 from expunge.storage.archive.bucket import BucketFiles
 from expunge.storage.bucket.objects import Bucket
-from expunge.storage.bucket.owners import OwnerRecords
+from expunge.storage.bucket.old_prefixes import OldPrefixes
+from expunge.storage.bucket.prefixes import format_key_fingerprint
 from expunge.storage.bucket.s3_listing import END_KEY
-from expunge.storage.owner import Owner
 from tests.support.mock_s3 import PAGE_SIZE
+
+SECRETS = generate_secrets()
+FINGERPRINT = format_key_fingerprint(SECRETS)
+# Each is evidence of a prefix from an earlier release, which a new cluster must not overlook.
+OLD_OBJECTS = [
+    {f"expunge/{FINGERPRINT}-owners/cluster": b'{"locations": ["elsewhere"]}'},
+    {f"expunge/{FINGERPRINT}/key": b""},
+]
+
+
+def link_empty_directory(mock_s3):
+    return OldPrefixes(mock_s3.config, SECRETS, "primary", Location(("here",))).link_empty_directory(None)
 
 
 def fail_listings(mock_s3, failure_count):
@@ -22,7 +33,7 @@ def fail_listings(mock_s3, failure_count):
 
 
 async def test_error_document_is_not_an_empty_bucket(mock_s3):
-    bucket = Bucket(mock_s3.config, generate_secrets(), BucketPrefix("cluster", ("test",)))
+    bucket = Bucket(mock_s3.config, "cluster")
     await bucket.write("shard-0/1-segment", memoryview(b"1"), pytest.fail)
     fail_listings(mock_s3, 3)
     for _ in range(3):
@@ -30,16 +41,6 @@ async def test_error_document_is_not_an_empty_bucket(mock_s3):
             await bucket.list_keys()
     assert await bucket.list_keys() == ["shard-0/1-segment"]
     assert set(mock_s3.objects) - {f"expunge/{END_KEY}"} == {"expunge/cluster/shard-0/1-segment"}
-
-
-def test_error_document_hides_no_owner_and_no_objects_of_a_prefix(mock_s3):
-    records = OwnerRecords(mock_s3.config, generate_secrets())
-    records.write_owner("cluster", Owner(("test",)))
-    mock_s3.objects["expunge/cluster/key"] = b""
-    fail_listings(mock_s3, 1)
-    assert list(records.read_owners()) == ["cluster"]
-    fail_listings(mock_s3, 1)
-    assert records.has_objects("cluster")
 
 
 def generate_failure_patterns(mock_s3, request_count):
@@ -68,23 +69,19 @@ async def test_error_document_is_not_an_empty_archive_directory(mock_s3, name_co
             assert "incomplete" in str(error) and failure_count > 0
 
 
-def test_repeated_error_documents_are_not_an_absent_owner_or_an_empty_prefix(mock_s3):
-    records = OwnerRecords(mock_s3.config, generate_secrets())
-    fail_listings(mock_s3, 8)
-    for read in (records.read_owners, lambda: records.has_objects("cluster")):
-        with pytest.raises(UnavailableError, match="incomplete"):
-            read()
-    assert records.read_owners() == {} and not records.has_objects("cluster")
+def test_repeated_error_documents_are_not_an_empty_prefix(mock_s3):
+    fail_listings(mock_s3, 4)
+    with pytest.raises(UnavailableError, match="incomplete"):
+        link_empty_directory(mock_s3)
+    assert link_empty_directory(mock_s3) == f"{FINGERPRINT}_primary"
 
-    records.write_owner("cluster", Owner(("test",)))
-    mock_s3.objects["expunge/cluster/key"] = b""
-    for read, expected in (
-        (lambda: list(records.read_owners()), ["cluster"]),
-        (lambda: records.has_objects("cluster"), True),
-    ):
-        for _ in generate_failure_patterns(mock_s3, 5):
-            with contextlib.suppress(UnavailableError):
-                assert read() == expected
+
+@pytest.mark.parametrize("objects", OLD_OBJECTS, ids=["owner", "objects"])
+def test_error_documents_hide_no_owner_and_no_objects_of_a_prefix(mock_s3, objects):
+    mock_s3.objects |= objects
+    for failure_count in generate_failure_patterns(mock_s3, 7):
+        with pytest.raises(InvalidInputError if failure_count < 2 else (InvalidInputError, UnavailableError)):
+            link_empty_directory(mock_s3)
 
 
 @pytest.mark.parametrize(
@@ -96,13 +93,13 @@ async def test_archive_without_the_end_key_is_listed_with_read_only_credentials(
     assert await BucketFiles(mock_s3.config, prefix).list_names(directory) == expected
 
 
-def test_owners_are_listed_beside_a_foreign_key_with_an_empty_segment(mock_s3):
+@pytest.mark.parametrize("objects", OLD_OBJECTS, ids=["owner", "objects"])
+def test_owners_are_listed_beside_a_foreign_key_with_an_empty_segment(mock_s3, objects):
     mock_s3.objects["expunge/logs//a.txt"] = b""
-    records = OwnerRecords(mock_s3.config, generate_secrets())
-    assert records.read_owners() == {} and not records.has_objects("cluster")
-    records.write_owner("cluster", Owner(("test",)))
-    mock_s3.objects["expunge/cluster/key"] = b""
-    assert list(records.read_owners()) == ["cluster"] and records.has_objects("cluster")
+    assert link_empty_directory(mock_s3) == f"{FINGERPRINT}_primary"
+    mock_s3.objects |= objects
+    with pytest.raises(InvalidInputError, match="migrated_bucket_prefix"):
+        link_empty_directory(mock_s3)
 
 
 async def test_directory_marker_is_not_a_file(mock_s3):

@@ -5,7 +5,7 @@ record is sent to the supervisors without a commit, as the one that founds a clu
 """
 
 import logging
-from collections.abc import Awaitable, Callable, Collection
+from collections.abc import Collection
 
 from expunge.cluster.etcd.start_counters import GetMemberState
 from expunge.cluster.quorum_synchronizer import select_newest_quorum
@@ -35,7 +35,6 @@ async def replace_lost_members(
     cluster: ClusterConfig,
     quorum: Quorum,
     accepts_lost_ledger: bool,
-    check_nodes: Callable[[], Awaitable[None]],
 ) -> Quorum:
     """Return the record under which to restore. It is `quorum` if the nodes can start with that."""
     if set(quorum.list_nodes()) <= set(cluster.nodes):
@@ -62,7 +61,6 @@ async def replace_lost_members(
             f"the members {lost_names} do not answer, and are not in `nodes`: start `expunge node --restore` there, or"
             " pass --allow-lost-ledger if the machines are lost"
         )
-    await check_nodes()  # A survivor may have started during the calls above.
     quorum = plan_replacement(quorum, cluster, survivors)
     logger.warning("without %s, the quorum's members are %s", lost_names, [node.name for node in quorum.members])
     await call_available_nodes(pool, list(running_nodes), "supervisor", ExchangeQuorum(quorum))

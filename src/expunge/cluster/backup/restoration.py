@@ -197,6 +197,7 @@ class Restoration:
             archives, has_unread_archive = await self.archives.read_archives(self._copies)
             evidence = dataclasses.replace(evidence, archives=archives, has_unread_archive=has_unread_archive)
             plan = _create_plan(evidence)
+        await self.archives.claim_bucket_prefix()
         try:
             await self._execute_plan(store, log, evidence, plan, observer)
         except DiskFullError as error:

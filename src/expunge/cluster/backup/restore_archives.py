@@ -34,6 +34,7 @@ from expunge.storage.archive.ledger_archive import ARCHIVE_KEY, ArchiveRecord
 from expunge.storage.archive.location import create_claim
 from expunge.storage.archive.search import ArchiveSearch, create_archive, find_archives
 from expunge.storage.ledger.client import Ledger
+from expunge.storage.objects.backends import open_prefix_claim
 
 MODE_ADVICE = (
     "Pass --replace if this cluster takes its place: the other one then stops serving, and both have the same erasures."
@@ -68,6 +69,7 @@ class RestoreArchives:
         self._default_id = DEFAULT_CLUSTER_ID if mode == "copy" else settings.cluster_id
         self._source_id = self._get_cluster_id((backup.ledger if backup else nodes).archive_record)
         self._search = ArchiveSearch()
+        self._prefix_claim = open_prefix_claim(settings)
         self._has_own_ledger = False
         # That of the restored cluster. A first one is chosen at its start.
         self.incarnation = Incarnation()
@@ -119,7 +121,10 @@ class RestoreArchives:
         """Fence the source, and record the new incarnation in `ledger`. Then call `read_archives` again."""
         client, search = ArchiveClient(self._settings, ledger), self._search
         local = create_claim(self._settings, self.incarnation)
-        claim = raise_incarnation(local, search.get_highest_claim(), secrets.token_hex(8))
+        # The archive with the highest claim may be lost.
+        claims = [search.get_highest_claim(), await self._prefix_claim.read_claim() if self._prefix_claim else None]
+        stored = max(filter(None, claims), key=lambda claim: claim.incarnation, default=None)
+        claim = raise_incarnation(local, stored, secrets.token_hex(8))
         archives = [*search.archives]
         if not archives:
             archives.append(await create_archive(self._settings))
@@ -133,6 +138,11 @@ class RestoreArchives:
         # The first leader leaves a pointer there if that is not the configured location.
         record = next(iter(search.archives.values()), client.configured_record)
         await client.write_record(replace(record, cluster_id=claim.cluster_id, incarnation=claim.incarnation))
+
+    async def claim_bucket_prefix(self) -> None:
+        """Call this before the first write of an object. The stores of a restore make no check of their own."""
+        if self._prefix_claim:
+            await self._prefix_claim.claim_prefix(create_claim(self._settings, self.incarnation))
 
     async def record_copy(self, ledger: Ledger) -> None:
         """Call this after the commit of a copy. Until then, a ledger that names the source lets no controller lead."""

@@ -3,7 +3,8 @@
 import asyncio
 import contextlib
 import dataclasses
-import functools
+
+from msgspec.structs import replace
 
 from expunge.catalog import DEFAULT_ENSEMBLE_ID
 from expunge.cluster.backup.directory import Backup
@@ -28,16 +29,15 @@ from expunge.errors import ConflictError, InvalidInputError, UnavailableError
 from expunge.formats import ClusterIdentity
 from expunge.models.registry import load_model
 from expunge.recovery.plan import LOST_LEDGER_ADVICE
-from expunge.services.peer_storage import check_common_prefix
 from expunge.services.store.identity_copy import read_bucket_identity
 from expunge.storage.metadata.commit_log import LeadershipLostError, read_position
 from expunge.storage.objects.backends import open_bucket
 from expunge.storage.objects.inventory import find_last_attempt_id
 from expunge.storage.objects.protocol import DiskDescription
-from expunge.storage.quorum_view import JoinRestoredCluster
+from expunge.storage.quorum_view import ExchangeQuorum
 from expunge.transport.rpc import RpcPool
 
-JOIN_TIMEOUT_SECONDS = 5
+EXCHANGE_TIMEOUT_SECONDS = 5
 
 
 def restore_deployment(
@@ -45,9 +45,8 @@ def restore_deployment(
 ) -> None:
     """Restore the cluster of `deployment`. For `expunge up`, the caller holds the lock of the data directory."""
     check_directory_identity(deployment)
-    if backup is None and deployment.config.cluster.s3:
-        # A copied directory must be refused here: its new prefix would be empty, and so would the restored cluster.
-        deployment.create_bucket_binder().bind_prefix(is_restoring=False)
+    if backup is None and deployment.config.cluster.s3 and deployment.restore_mode == "copy":
+        raise InvalidInputError("the records are in the original's bucket prefix, so --copy needs --backup")
     deployment = dataclasses.replace(deployment, is_restoring=True)
     stored_version = ""
     if backup:
@@ -162,11 +161,7 @@ async def _restore_with_running_processes(
     await _check_cluster_is_stopped(settings)
     async with contextlib.AsyncExitStack() as stack:
         pool = await stack.enter_async_context(_open_pool(settings))
-        check_prefix = functools.partial(check_common_prefix, settings, pool)
-        await check_prefix()  # Once they are a majority, replacements keep their own prefix.
-        quorum = await replace_lost_members(
-            pool, deployment.config.cluster, quorum, options.accepts_lost_ledger, check_prefix
-        )
+        quorum = await replace_lost_members(pool, deployment.config.cluster, quorum, options.accepts_lost_ledger)
         settings = deployment.list_processes(quorum)[0]
         restoration = Restoration(settings, identity, pool, backup, options, deployment.restore_mode)
         try:
@@ -180,7 +175,6 @@ async def _restore_with_running_processes(
         # No lock excludes a restore on another machine, so the position must precede the listing of the disks.
         position = await read_position(store)
         await restoration.read_sources()
-        await check_prefix()  # `read_sources` waits for nodes that the earlier checks did not reach.
         try:
             await restoration.restore_cluster(store, position, observer)
         except LeadershipLostError as error:
@@ -188,9 +182,10 @@ async def _restore_with_running_processes(
                 f"this restore did not commit: {error}. If another restore is running, let it finish. Unless the"
                 " cluster then starts, run one restore again"
             ) from error
-        # A disk from before a restore on new machines has a quorum whose members are all lost.
+        # The members' record must outrank that of a replaced disk even before a leader has committed the incarnation.
+        quorum = replace(quorum, incarnation=max(quorum.incarnation, restoration.archives.incarnation))
         await pool.call_nodes(
-            deployment.config.cluster.nodes, "supervisor", JoinRestoredCluster(quorum), JOIN_TIMEOUT_SECONDS
+            deployment.config.cluster.nodes, "supervisor", ExchangeQuorum(quorum), EXCHANGE_TIMEOUT_SECONDS
         )
 
 

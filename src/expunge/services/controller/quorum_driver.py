@@ -25,8 +25,8 @@ from expunge.control.quorum.changes import (
 )
 from expunge.errors import ExpungeError, InvalidInputError, StateChangedError, UnavailableError
 from expunge.formats import EPOCH_SHIFT
+from expunge.identity.claims import Incarnation
 from expunge.protocol import ChangeQuorum, QuorumProgress, Reply, Request
-from expunge.services.controller.prefix_owner import maintain_prefix_owner
 from expunge.services.controller.quorum_probe import (
     MAX_BLOCKED_SECONDS,
     find_unreachable_names,
@@ -60,7 +60,9 @@ class QuorumDriver:
             from expunge.storage.metadata.etcd_connection import connect_to_etcd  # gRPC takes about 0.3 s to import.
 
             self._etcd = connect_to_etcd(settings)
-        self._published_rank = (0, FIRST_QUORUM_GENERATION)
+        self._published_rank = (0, 0, FIRST_QUORUM_GENERATION)
+        # That of the current term.
+        self.incarnation = Incarnation()
         self._wait_reason: str | None = None
         self._has_work = asyncio.Event()
 
@@ -110,13 +112,6 @@ class QuorumDriver:
 
     async def run_steps(self, machine: ControlMachine, announce_quorum: Callable[[Quorum], Awaitable[None]]) -> None:
         """Run for one term. `announce_quorum` passes a record to `machine`, which sends it to the grantors."""
-        async with asyncio.TaskGroup() as task_group:
-            task_group.create_task(maintain_prefix_owner(self._settings, self._view))
-            await self._repeat_steps(machine, announce_quorum)
-
-    async def _repeat_steps(
-        self, machine: ControlMachine, announce_quorum: Callable[[Quorum], Awaitable[None]]
-    ) -> None:
         while True:
             self._has_work.clear()
             try:
@@ -138,11 +133,15 @@ class QuorumDriver:
     async def _run_step(self, machine: ControlMachine, stored_data: bytes | None, quorum: Quorum) -> str | None:
         """Commit the next stage of the current change, or return what it waits for."""
         epoch = machine.versions.header.version >> EPOCH_SHIFT
-        if quorum.history_number < epoch and not self._settings.is_local_cluster:
+        is_outdated = quorum.history_number < epoch or quorum.incarnation.number < self.incarnation.number
+        if is_outdated and not self._settings.is_local_cluster:
             # After a restore, the store may have no record, and this node an outdated one.
             replies = await self._call_supervisors(quorum.list_nodes(), quorum)
             newest = max([quorum, *(reply.quorum for reply in replies.values())], key=Quorum.get_rank)
-            await self._commit_quorum(stored_data, replace(newest, history_number=max(epoch, newest.history_number)))
+            incarnation, history_number = max(self.incarnation, newest.incarnation), max(epoch, newest.history_number)
+            await self._commit_quorum(
+                stored_data, replace(newest, incarnation=incarnation, history_number=history_number)
+            )
             return None
         is_first_generation = quorum.generation <= FIRST_QUORUM_GENERATION
         if quorum.get_rank() > self._published_rank:

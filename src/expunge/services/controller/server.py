@@ -89,6 +89,10 @@ class Controller:
         update: protocol.GrantorUpdate = await self.handle_request(request)
         return msgspec.structs.replace(update, cluster_id=self._cluster_id)
 
+    async def answer_store(self, request: protocol.PollSweep) -> protocol.SweepView:
+        view: protocol.SweepView = await self.handle_request(request)
+        return msgspec.structs.replace(view, incarnation=self._quorum_driver.incarnation)
+
     async def answer_probe(self, request: protocol.ProbeLeader) -> formats.ClusterIdentity:
         if request.object_store not in (None, self._object_store):
             raise self._create_refusal(f"uses the object store {self._object_store}, not {request.object_store}")
@@ -201,6 +205,8 @@ class Controller:
             await self._check_rollback(position)
             await self._check_identity()
             position = await self._guard.check_state(position, self._create_leader_id())
+            await self._guard.archive_client.read_record()
+            self._quorum_driver.incarnation = self._guard.archive_client.incarnation
         except ExpungeError as error:
             self._refusal = error if isinstance(error, RolledBackError) else None
             raise
@@ -256,6 +262,7 @@ async def run_controller(settings: ProcessSettings, stop: asyncio.Event) -> None
         if request_type.__module__ == protocol.__name__
     }
     handlers[protocol.ProbeLeader] = controller.answer_probe
+    handlers[protocol.PollSweep] = controller.answer_store
     handlers[protocol.PollGrantor] = controller.answer_grantor
     handlers[VerifyArchiveAccess] = ArchiveVerifier(settings).verify_access
     handlers[ProbeArchiveWrite] = partial(probe_archive_write, settings)

@@ -68,7 +68,9 @@ class WorkerRoutes:
             config=replace(settings.config, cluster=cluster),
             model_version=settings.model_version,
             ensembles=self._context.catalog.ensembles,
-            relay_token=derive_relay_token(self._select_worker_token(token), token, create_identity(settings)),
+            relay_token=derive_relay_token(
+                self._select_worker_token(token), token, create_identity(settings), settings.cluster_id
+            ),
             training_keys=derive_training_keys(self._context.tombstone_key) if body.has_trainers else {},
         )
         if tls := settings.config.cluster.tls:

@@ -7,10 +7,10 @@ import msgspec
 from expunge.errors import ExpungeError, NotFoundError
 from expunge.formats import ClusterIdentity
 from expunge.storage.bucket.objects import Bucket
-from expunge.storage.bucket.owners import IDENTITY_FILE_NAME
 
 logger = logging.getLogger(__name__)
 
+IDENTITY_FILE_NAME = "identity.json"
 _MAX_FILE_BYTES = 1024**2
 
 

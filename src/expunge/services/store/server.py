@@ -40,8 +40,9 @@ from expunge.services.store.upload_check import check_upload_bucket
 from expunge.services.store.write_behind import WriteBehind
 from expunge.services.sums.protocol import ClusterLayout, GetClusterLayout
 from expunge.services.worker.relay import WorkerRelay, list_relay_tokens
+from expunge.storage.archive.location import create_claim
 from expunge.storage.bucket.objects import Bucket
-from expunge.storage.objects.backends import open_bucket, open_object_store
+from expunge.storage.objects.backends import open_bucket, open_object_store, open_prefix_claim
 from expunge.storage.objects.files import get_objects_directory
 from expunge.storage.objects.inventory import RecoverBatches, RecoveredBatches, find_last_attempt_id
 from expunge.storage.objects.protocol import GetCatchUpWaitReason, ReportCorruptCopy, UploadObject
@@ -95,8 +96,10 @@ class Store:
         handlers = self._service.get_handlers() | {GetClusterLayout: self._get_cluster_layout}
         if settings.is_restoring:
             handlers |= create_restore_handlers(settings, self._disk_id, self._directory, self._service.is_swept)
+        # A restore makes the claim itself, since only it knows the incarnation.
+        self._prefix_claim = open_prefix_claim(settings)
         self._bucket: tuple[BucketDirectory, Sweeper] | None = None
-        if bucket := open_bucket(settings):
+        if bucket := open_bucket(settings, None if settings.is_restoring else self._claim_prefix):
             directory = BucketDirectory(
                 bucket,
                 self._references,
@@ -194,6 +197,10 @@ class Store:
         verifier = BucketVerifier(directory, self._references, self._objects, self._repairer)
         for step in (verifier.verify_keys, self._repairer.check_index_and_peers):
             tasks.create_task(repeat_forever(step, self._options.repair_interval_seconds))
+
+    async def _claim_prefix(self) -> None:
+        assert self._prefix_claim is not None
+        await self._prefix_claim.claim_prefix(create_claim(self._settings, self._references.view.incarnation))
 
     async def _upload_object(self, directory: BucketDirectory, pool: RpcPool, request: UploadObject) -> None:
         await check_upload_bucket(self._settings, pool)

@@ -57,12 +57,12 @@ def check_worker_protocol(cluster_version: int, worker_version: int) -> None:
         )
 
 
-def derive_relay_token(worker_token: str, enrollment_token: str, identity: ClusterIdentity) -> str:
-    """A worker outlives restarts of its cluster. If that returns with another model or key, it refuses this token.
+def derive_relay_token(worker_token: str, enrollment_token: str, identity: ClusterIdentity, cluster_id: str) -> str:
+    """A worker outlives restarts of its cluster. If that returns with another id, model or key, it refuses this token.
 
     It also does once either token is retired. `enrollment_token` is `worker_token` itself, or an admin token.
     """
-    message = msgspec.json.encode([enrollment_token, identity], order="sorted")
+    message = msgspec.json.encode([enrollment_token, identity, cluster_id], order="sorted")
     return hmac.digest(worker_token.encode(), message, "sha256").hex()
 
 

@@ -48,7 +48,7 @@ LEADER_TIMEOUT_SECONDS = 2
 def list_relay_tokens(settings: ProcessSettings) -> list[str]:
     identity = create_identity(settings)
     return [
-        derive_relay_token(worker_token, enrollment_token, identity)
+        derive_relay_token(worker_token, enrollment_token, identity, settings.cluster_id)
         for worker_token in settings.secrets.list_accepted_values("worker_token")
         for enrollment_token in (worker_token, *settings.secrets.list_accepted_values("token"))
     ]

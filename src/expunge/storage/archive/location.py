@@ -4,7 +4,7 @@ import socket
 from collections.abc import Iterable
 from pathlib import Path
 
-from expunge.config import NodeConfig, ProcessSettings
+from expunge.config import NodeConfig, ProcessSettings, Quorum
 from expunge.identity.claims import Claim, Incarnation, Location
 from expunge.storage.quorum_view import open_quorum_view
 
@@ -17,8 +17,12 @@ def read_location(settings: ProcessSettings) -> Location:
     """Return the location of the cluster of `settings`, with the newest quorum that this node knows."""
     if settings.is_local_cluster:
         return create_directory_location(Path(settings.node_directory).parent)
-    quorum = open_quorum_view(settings).get_quorum()
-    other_nodes = set(settings.config.cluster.nodes) - set(quorum.members)
+    return create_quorum_location(open_quorum_view(settings).get_quorum(), settings.config.cluster.nodes)
+
+
+def create_quorum_location(quorum: Quorum, configured_nodes: Iterable[NodeConfig]) -> Location:
+    """Return the location of a cluster of `expunge node`."""
+    other_nodes = set(configured_nodes) - set(quorum.members)
     return Location(_list_addresses(quorum.members), quorum.generation, _list_addresses(other_nodes))
 
 

@@ -6,18 +6,16 @@ import math
 import random
 import time
 import uuid
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from http import HTTPStatus
 
 import obstore
 
-from expunge.config import BucketPrefix, S3Config, Secrets
+from expunge.config import S3Config
 from expunge.errors import NotFoundError, UnavailableError
 from expunge.storage.bucket import s3_client
-from expunge.storage.bucket.owners import OwnerRecords
 from expunge.storage.bucket.s3_client import S3Error, create_store, delete_keys, translate_errors
 from expunge.storage.bucket.s3_listing import check_key_order
-from expunge.storage.owner import ClusterLocation, Owner
 
 SAFETY_CHECK_INTERVAL_SECONDS = 10
 # The timeout of a transfer grows with its size at this rate.
@@ -48,20 +46,14 @@ class Bucket:
     """Every method raises UnavailableError if the bucket does not answer."""
 
     def __init__(
-        self,
-        config: S3Config,
-        secrets: Secrets,
-        prefix: BucketPrefix,
-        read_location: Callable[[], ClusterLocation] | None = None,
+        self, config: S3Config, prefix_name: str, check_claim: Callable[[], Awaitable[None]] | None = None
     ) -> None:
-        """`read_location` is for a cluster that can move away from `prefix.owner_locations` while it runs."""
-        self._prefix = prefix
-        self._read_location = read_location or (lambda: ClusterLocation(Owner(prefix.owner_locations)))
-        self._owner_records = OwnerRecords(config, secrets)
-        self._store = create_store(config, prefix.name)
-        self._read_store = create_store(config, prefix.name, _DISABLED_TIMEOUT_SECONDS)
+        """`check_claim` precedes writes and deletions, at most every SAFETY_CHECK_INTERVAL_SECONDS."""
+        self._check_claim = check_claim
+        self._store = create_store(config, prefix_name)
+        self._read_store = create_store(config, prefix_name, _DISABLED_TIMEOUT_SECONDS)
         # obstore's own retries would hide a PUT whose outcome is unknown.
-        self._write_store = create_store(config, prefix.name, _DISABLED_TIMEOUT_SECONDS, retry_timeout_seconds=0)
+        self._write_store = create_store(config, prefix_name, _DISABLED_TIMEOUT_SECONDS, retry_timeout_seconds=0)
         self._safety_check_lock = asyncio.Lock()
         self._safety_check_time = -math.inf
         # Why the last check found the bucket versioned. Each check leaves a version there.
@@ -126,13 +118,12 @@ class Bucket:
     async def _check_safety(self) -> None:
         async with self._safety_check_lock:
             if time.monotonic() >= self._safety_check_time + SAFETY_CHECK_INTERVAL_SECONDS:
-                _, self._versioning_error = await asyncio.gather(self._check_ownership(), self._check_versioning())
+                if self._check_claim is not None:
+                    await self._check_claim()
+                self._versioning_error = await self._check_versioning()
                 self._safety_check_time = time.monotonic()
         if self._versioning_error:
             raise UnavailableError(self._versioning_error)
-
-    async def _check_ownership(self) -> None:
-        await asyncio.to_thread(lambda: self._owner_records.verify_owner(self._prefix, self._read_location()))
 
     async def _check_versioning(self) -> str | None:
         """Return an error message if a deleted object stays readable, because no purge could then be true (P8).

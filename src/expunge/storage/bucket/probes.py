@@ -11,8 +11,8 @@ from secrets import token_hex
 import obstore
 
 from expunge.config import S3Config, Secrets
-from expunge.data.tombstones.keys import compute_key_fingerprint
 from expunge.errors import NotFoundError, UnavailableError
+from expunge.storage.bucket.prefixes import format_key_fingerprint
 from expunge.storage.bucket.s3_client import create_store, delete_keys, translate_errors
 
 
@@ -20,7 +20,7 @@ class BucketProbes:
     """Every method raises UnavailableError if the bucket does not answer."""
 
     def __init__(self, config: S3Config, secrets: Secrets, timeout_seconds: float) -> None:
-        self._fingerprint = compute_key_fingerprint(bytes.fromhex(secrets.tombstone_key)).hex()
+        self._fingerprint = format_key_fingerprint(secrets)
         self._store = create_store(config, "", timeout_seconds, retry_timeout_seconds=0)
 
     @contextlib.asynccontextmanager
