@@ -10,6 +10,7 @@ are called routes, and are stored only encrypted (`data/tombstones/sealing.py`).
 
 import re
 from collections.abc import Iterable, Mapping
+from typing import Literal
 
 from msgspec import Struct
 
@@ -31,6 +32,20 @@ _NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,62}")
 Routes = dict[int, bytes]
 # By ensemble id, what places and hashes its records.
 Layouts = Mapping[int, EnsembleConfig]
+# Trainers and predictors may run on different hardware, so each role has its own pin.
+PinRole = Literal["training", "serving"]
+
+
+class ModelFingerprint(Struct, frozen=True, array_like=True):
+    """What a plug-in has loaded in one process. `models/fingerprints.py` computes it."""
+
+    environment: str
+    # The SHA-256 of each entry of the plug-in's `model_files`, by name.
+    file_digests: tuple[tuple[str, bytes], ...]
+    # The logits of the probe inputs, as little-endian float64. Empty if two runs in one process differ.
+    probe_logits: bytes
+    # The digest of the state after training on the probe inputs. Empty if two runs differ, and in a predictor.
+    state_digest: bytes = b""
 
 
 class EnsembleDefinition(Struct, frozen=True, array_like=True):
@@ -48,6 +63,11 @@ class EnsembleDefinition(Struct, frozen=True, array_like=True):
     was_deleted: bool = False
     # Of the tables in the request that created it, by which a repeat of that request is recognized.
     request_digest: bytes = b""
+    # The first fingerprint that a trainer, or a predictor, has reported. Always None for a built-in model.
+    training_pin: ModelFingerprint | None = None
+    serving_pin: ModelFingerprint | None = None
+    # The first conformance check that a plug-in fails, or "". None until a trainer has run all checks.
+    check_error: str | None = None
 
     @property
     def is_ready(self) -> bool:
@@ -97,6 +117,10 @@ def create_default_catalog(specification: TrainingSpecification) -> Catalog:
 def create_built_in_specification(specification: TrainingSpecification) -> TrainingSpecification:
     """Return one with the input of `specification` and no plug-in. It loads the kernels that all models share."""
     return Config(EnsembleConfig(feature_count=specification.ensemble.feature_count)).get_specification()
+
+
+def is_plug_in(specification: TrainingSpecification) -> bool:
+    return ":" in specification.model.name
 
 
 def resolve_catalog(catalog: Catalog | None, config: Config) -> Catalog:

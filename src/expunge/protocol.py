@@ -4,7 +4,7 @@ from typing import Generic, Literal, TypeVar
 
 from msgspec import field
 
-from expunge.catalog import Catalog, EnsembleDefinition, Routes
+from expunge.catalog import Catalog, EnsembleDefinition, ModelFingerprint, PinRole, Routes
 from expunge.config import NodeConfig, Quorum, QuorumAction, TrainingSpecification
 from expunge.formats import (
     Batch,
@@ -110,6 +110,10 @@ class JobAssignment(Message, frozen=True):
     new_jobs: list[Job]
     nodes: list[NodeConfig]
     requests_offers: bool = False
+    # The plug-in ensembles of the catalog. The trainer ends the child processes of all others.
+    plug_in_ensemble_ids: tuple[int, ...] = ()
+    # One trainer runs the conformance checks of this ensemble, and sends ReportModelCheck.
+    unchecked_ensemble: EnsembleDefinition | None = None
 
 
 class ReportBlockedTrainer(Request[bool], frozen=True):
@@ -608,6 +612,27 @@ class DeleteEnsemble(Request[Catalog], frozen=True):
 
     ensemble_id: int
     revision: int | None = None
+
+
+class PinModel(Request[EnsembleDefinition], frozen=True):
+    """Store `fingerprint` unless `role` has a pin or the other pin contradicts it. Return the committed definition."""
+
+    ensemble_id: int
+    role: PinRole
+    fingerprint: ModelFingerprint
+
+
+class UnpinEnsemble(Request[Catalog], frozen=True):
+    """Remove both pins, so that the next trainer and the next predictor set them again."""
+
+    name: str
+    revision: int | None = None
+
+
+class ReportModelCheck(Request[None], frozen=True):
+    ensemble_id: int
+    # See `EnsembleDefinition.check_error`.
+    error: str
 
 
 class ConfirmRetention(Request[bytes], frozen=True):
