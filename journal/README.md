@@ -109,6 +109,8 @@ before the split into subpackages.
 - [Served weights and their aggregation](decisions/fused-ensemble.md)
 - [Serving models that are not built in](decisions/plug-in-serving.md)
 - [One score from a batched plug-in, and the PyTorch example](decisions/plug-in-determinism.md)
+- [A plug-in trains in its own process](decisions/plug-in-processes.md)
+- [An ensemble is pinned to what its plug-in has loaded](decisions/plug-in-pins.md)
 
 ## Models and accuracy
 
@@ -176,8 +178,6 @@ before the split into subpackages.
 - [A data file that was copied out of a Delta table imports with its deleted rows](bugs/import-copied-delta-file.md)
 - [A single rounded id string in a request is accepted](bugs/ingest-accepts-few-rounded-ids.md)
 - [An unpromoted plug-in that hangs with the GIL keeps a promoted shard out of the vote](bugs/jobs-gil-blocks-ending-job.md)
-- [An unpromoted plug-in that hangs in its constructor delays the promoted retrains](bugs/jobs-hung-constructor.md)
-- [A plug-in's import runs beside another plug-in's training](bugs/jobs-plug-in-import-runs-at-once.md)
 - [A build's hanging job keeps the only slot from a wave](bugs/jobs-protected-job-blocks-only-slot.md)
 - [Behind nginx, an ingest can get 502 while a node is down and no controller leads](bugs/nginx-ingest-gets-502-without-leader.md)
 - [Behind nginx, an ingest without two stores reports a timeout of the gateways](bugs/nginx-ingest-hides-store-loss.md)
@@ -190,6 +190,9 @@ before the split into subpackages.
 - [A replaced cluster that starts with its last state misses the erasures of its replacement](bugs/archive-snapshot-misses-replacement.md)
 - [An empty volume in a new container applies the erasures of a rehearsal at its path](bugs/archive-empty-volume-applies-rehearsal.md)
 - [A cloned disk at the same path writes its original's archive](bugs/archive-cloned-disk.md)
+- [An unpromoted plug-in that hangs in its constructor delays the promoted retrains](bugs/jobs-hung-constructor.md)
+- [A plug-in's import runs beside another plug-in's training](bugs/jobs-plug-in-import-runs-at-once.md)
+- [One version gives two scores after a plug-in's pretrained weights change](bugs/models-pretrained-weights-change.md)
 - [A damaged kernel cache stopped every start](bugs/start-damaged-kernel-cache.md)
 - [Under Python 3.13, a cluster with an ordinary private authority had no leader](bugs/certificates-strict-python.md)
 - [Behind nginx, the log of an access request names only the proxy](bugs/access-log-names-the-proxy.md)

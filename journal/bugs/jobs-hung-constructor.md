@@ -3,7 +3,7 @@
 If an unpromoted plug-in hangs in its constructor or its warm-up, the promoted ensemble's retrains wait for the trainer's restart after
 two minutes, and that can repeat (P7). Delete that ensemble.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -19,6 +19,10 @@ finished when a run of 45 s ended. In 0.6.0 each took 0.3 s at most, although a 
 The constructor is part of the warm-up, which holds `_warm_up_lock` and defers restarts for 120 s. Other plug-ins wait for its thread. Each
 later job of the ensemble waits for that lock even after its cancellation, so eight of them take every training thread.
 
+## Fix
+
+[A child process](../decisions/plug-in-processes.md) constructs the plug-in. A job that waits for it gives up its thread when it is cancelled.
+
 ## Tests
 
-- `tests/services/test_hung_constructor.py`
+- `tests/services/test_trainer_plug_ins.py`

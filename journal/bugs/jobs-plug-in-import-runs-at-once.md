@@ -3,7 +3,7 @@
 With two plug-in ensembles that use a global random generator, a module that seeds it at import can change the other ensemble's served weights,
 which then fail their audit (P5). Seed it in the constructor or in each slice.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -20,11 +20,11 @@ A trainer imports the module before it waits for the jobs of other plug-ins.
 ## Fix
 
 An attempt imported it after that wait, and was undone. In an independent test, a promoted plug-in's retrain then waited 36 s for a candidate's slow
-import, and an import that hung stopped the retrains of a built-in model too. A process for each ensemble would avoid both.
+import, and an import that hung stopped the retrains of a built-in model too. [A process for each ensemble](../decisions/plug-in-processes.md) avoids both.
 
 ## Cost
 
-None.
+Each slot holds an interpreter for each plug-in ensemble.
 
 ## Tests
 

@@ -42,11 +42,11 @@ def test_plug_in_with_missing_library_is_refused(monkeypatch):
 def test_specification_digest_covers_settings_and_model_version():
     specification = TrainingSpecification()
     model = load_model(specification)
-    digest = compute_specification_digest(specification, model)
-    assert compute_specification_digest(Config().get_specification(), model) == digest
-    assert compute_specification_digest(TrainingSpecification(EnsembleConfig(seed=1)), model) != digest
+    digest = compute_specification_digest(specification, model.version)
+    assert compute_specification_digest(Config().get_specification(), model.version) == digest
+    assert compute_specification_digest(TrainingSpecification(EnsembleConfig(seed=1)), model.version) != digest
     model.version = "other"
-    assert compute_specification_digest(specification, model) != digest
+    assert compute_specification_digest(specification, model.version) != digest
 
 
 def test_only_plug_ins_depend_on_environment():

@@ -7,12 +7,14 @@ from collections.abc import AsyncIterator
 import pytest
 from msgspec.structs import replace
 
+from expunge.catalog import EnsembleDefinition
 from expunge.cluster.credentials import generate_secrets
 from expunge.config import Config, NodeConfig, ProcessSettings, TrainingConfig
 from expunge.data.tombstones.runs import create_run
 from expunge.errors import AttemptClosedError, UnavailableError
 from expunge.formats import ByteRange
-from expunge.protocol import AnnounceJobEnd, FailJob, FinishShardJob, Job, JobAssignment, OfferedJob, PollJobs
+from expunge.models.pins import add_pin
+from expunge.protocol import AnnounceJobEnd, FailJob, FinishShardJob, Job, JobAssignment, OfferedJob, PinModel, PollJobs
 from expunge.services.tombstone_follower import TombstoneFollower
 from expunge.services.trainer.audit_ledger import AuditLedger
 from expunge.services.trainer.server import Trainer
@@ -29,6 +31,8 @@ class ScriptedCluster:
         self.shard = InMemoryShard()
         self.shard.ingest(RECORDS)
         self.jobs: list[Job] = []
+        self.ensembles: dict[int, EnsembleDefinition] = {}
+        self.unchecked_ensemble: EnsembleDefinition | None = None
         self.reports: asyncio.Queue = asyncio.Queue()
         self.report_errors: list[Exception] = []
         self.requests_offers = False
@@ -44,7 +48,14 @@ class ScriptedCluster:
             if request.offers:
                 self.requests_offers = False
                 self.offers.put_nowait(request.offers)
-            return JobAssignment([job.attempt_id for job in self.jobs], list(self.jobs), [], self.requests_offers)
+            attempt_ids, plug_in_ids = [job.attempt_id for job in self.jobs], tuple(self.ensembles.keys() - {0})
+            return JobAssignment(
+                attempt_ids, list(self.jobs), [], self.requests_offers, plug_in_ids, self.unchecked_ensemble
+            )
+        if isinstance(request, PinModel):
+            ensemble = add_pin(self.ensembles[request.ensemble_id], request.role, request.fingerprint)
+            self.ensembles[ensemble.id] = ensemble
+            return ensemble
         if isinstance(request, AnnounceJobEnd):
             return None
         if self.report_errors:
@@ -86,7 +97,7 @@ async def run_trainer(min_slice_seconds: float = 0) -> AsyncIterator[ScriptedClu
     cluster.follower = TombstoneFollower(cluster, cluster.shard.key, None)
     trainer = Trainer(settings, cluster, cluster, cluster.follower, AuditLedger(cluster))
     async with asyncio.timeout(120), asyncio.TaskGroup() as tasks:
-        tasks.create_task(trainer.run_until_stopped(stop))
+        cluster.trainer_task = tasks.create_task(trainer.run_until_stopped(stop))
         yield cluster
         stop.set()
 

@@ -11,9 +11,10 @@ from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from expunge import formats, protocol
-from expunge.catalog import Catalog
+from expunge.catalog import Catalog, ModelFingerprint, create_default_catalog, is_plug_in
 from expunge.config import ClusterConfig, Config, EnsembleConfig, NodeConfig, ProcessSettings, Secrets, ServingConfig
 from expunge.control.quorum.grantor import Grantor, RenewLease
 from expunge.control.versions.activation import VersionSnapshot
@@ -35,6 +36,7 @@ from expunge.storage.objects.interface import compute_digest
 from expunge.transport.rpc import Ping, RpcPool
 from tests.support.waiting import wait_until_async
 
+EMPTY_PIN = ModelFingerprint("", (), b"")
 PAGE_SIZE = 4
 GRANTOR_NAMES = ("node-0", "node-1", "node-2")
 SECRETS = Secrets(
@@ -78,6 +80,14 @@ class FakeReducers(RpcPool):
         return [encode_stripe(stripe, should_compress=False) for stripe in stripes]
 
 
+def create_pinned_catalog(specification) -> Catalog | None:
+    """Return the founding catalog, in which a plug-in has a pin that every fingerprint matches."""
+    if not is_plug_in(specification):
+        return None
+    catalog = create_default_catalog(specification)
+    return replace(catalog, ensembles=(replace(catalog.ensembles[0], serving_pin=EMPTY_PIN),))
+
+
 class FakeControlPlane:
     """Plays the leader (`call`), the grantors' client (`start_calls`), and the stores (`read`, `map` and `get`)."""
 
@@ -86,9 +96,9 @@ class FakeControlPlane:
         self.specification = config.get_specification()
         self.values: dict[str, bytes] = {}
         self.objects: dict[str, bytes] = {}
-        self.header = VersionHeader(0, [0] * -(-config.ensemble.shard_count // PAGE_SIZE))
+        self.catalog = create_pinned_catalog(self.specification)
+        self.header = VersionHeader(0, [0] * -(-config.ensemble.shard_count // PAGE_SIZE), catalog=self.catalog)
         self.voters: dict[int, ObjectReference] = {}
-        self.catalog: Catalog | None = None
         self.requests: list[Any] = []
         self.confirmed_version = -1
         self.loaded_prefetch_number = 0
@@ -303,7 +313,7 @@ async def start_predictor(
 ) -> AsyncIterator[RunningPredictor]:
     """Without `plane`, shards 0, 1 and 5 vote in version 1."""
     config = config or create_config()
-    compile_scoring_kernels(config.get_specification())
+    compile_scoring_kernels(config.get_specification(), load_model(config.get_specification()))
     if plane is None:
         plane = FakeControlPlane(config)
         plane.commit_version({index: plane.create_model(index) for index in (0, 1, 5)})

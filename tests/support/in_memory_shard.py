@@ -1,5 +1,6 @@
 """One shard's control state and objects in memory, for running jobs without a cluster."""
 
+import contextlib
 import itertools
 import random
 from collections.abc import Callable, Sequence
@@ -39,6 +40,7 @@ from expunge.training.context import JobContext
 from expunge.training.jobs import run_job
 from expunge.training.manifests import read_manifest
 from expunge.training.objects import ObjectAccess
+from expunge.training.training_state import LocalTrainingState
 
 ONE_SHARD = TrainingSpecification(EnsembleConfig(shard_count=1))
 # The first day of a 30-day slice.
@@ -201,7 +203,7 @@ class InMemoryShard:
             audit_tombstones=AuditTombstones().extend_chain(
                 [list_erased_hashes(self.ledger_entries)], self.tombstones.head
             ),
-            load_model=lambda: model,
+            open_state=lambda: contextlib.nullcontext(LocalTrainingState(self.specification, model)),
             **options,
         )
 

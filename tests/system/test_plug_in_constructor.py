@@ -21,17 +21,11 @@ class ConstructorSeededModel(SeededModel):
         np.random.seed(specification.ensemble.seed)
 
 
-# Not strict, because the second job can arrive before or after the long slice.
-OPEN_BUG = pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="journal/bugs/jobs-plug-in-import-runs-at-once.md"
-)
-
-
 @pytest.mark.parametrize(
     "second_model_name",
     [
         f"{__name__}:ConstructorSeededModel",
-        pytest.param("tests.support.import_seeded_model:ImportSeededModel", marks=OPEN_BUG),
+        "tests.support.import_seeded_model:ImportSeededModel",
     ],
 )
 def test_constructor_of_a_plug_in_does_not_change_the_weights_of_another(start_cluster, tmp_path, second_model_name):

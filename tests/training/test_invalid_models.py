@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from expunge.errors import InvalidInputError
 from expunge.models.logistic import LogisticModel
-from expunge.training import jobs
+from expunge.training import jobs, training_state
 
 
 class FixedBiasModel(LogisticModel):
@@ -32,9 +32,10 @@ def test_invalid_bias_is_not_published_and_its_checkpoints_are_not_resumed(shard
 
 def test_invalid_model_of_the_first_release_fails_its_audit(shard, monkeypatch):
     model = FixedBiasModel(shard.specification, 1e30)
-    monkeypatch.setattr(jobs, "find_weights_error", lambda *arguments: None)
     shard.erase(erasure=["s0-u1"])
-    shard.train(model=model)
+    with monkeypatch.context() as patch:
+        patch.setattr(training_state, "find_weights_error", lambda *arguments: None)
+        shard.train(model=model)
     outcome = shard.audit(model=model)
     assert outcome.served_digest != outcome.computed_digest
     assert "logit" in outcome.note

@@ -2,7 +2,7 @@
 
 from types import SimpleNamespace
 
-from expunge.training import jobs
+from expunge.training import jobs, training_state
 from expunge.training.slice_training import train_parts
 from tests.support.in_memory_shard import InMemoryShard, create_record
 
@@ -16,7 +16,7 @@ def test_small_first_slice_does_not_announce_the_end_of_a_job(monkeypatch):
         trained_counts.append(train_parts(*arguments))
         return trained_counts[-1]
 
-    monkeypatch.setattr(jobs, "train_parts", train_and_count)
+    monkeypatch.setattr(training_state, "train_parts", train_and_count)
     monkeypatch.setattr(jobs, "time", SimpleNamespace(monotonic=lambda: SECONDS_PER_RECORD * sum(trained_counts)))
     shard = InMemoryShard()
     for slice_index, record_count in enumerate([1, 100, 100, 20]):

@@ -20,7 +20,6 @@ from expunge.cluster.fork_server import Launch, Preload
 from expunge.cluster.launcher import ForkedProcess, Launcher
 from expunge.cluster.ports import list_services
 from expunge.config import Config, ProcessSettings, TrainingSpecification
-from expunge.services.trainer.heartbeats import DESCRIPTOR_VARIABLE
 
 logger = logging.getLogger(__name__)
 
@@ -135,11 +134,9 @@ class SupervisedRole(SupervisedProcess):
         group_id: int,
         on_pid_change: Callable[[], None],
         launcher: Launcher,
-        heartbeat_descriptor: int | None = None,
     ) -> None:
         super().__init__(settings, group_id, on_pid_change)
         self._launcher = launcher
-        self._descriptors = {} if heartbeat_descriptor is None else {DESCRIPTOR_VARIABLE: heartbeat_descriptor}
         self._port_reports: set[bytes] = set()
 
     async def is_listening(self) -> bool:
@@ -148,11 +145,11 @@ class SupervisedRole(SupervisedProcess):
 
     async def _run_once(self) -> int:
         entry_point = "expunge.cluster.role_process:run_supervised_role"
-        launch = Launch(entry_point, self.name, self._group_id, tuple(self._descriptors))
+        launch = Launch(entry_point, self.name, self._group_id)
         self._port_reports.clear()
         with self._open_log() as log_file:
             self._process = process = await self._launcher.start_process(
-                launch, msgspec.json.encode(self.settings), log_file.fileno(), list(self._descriptors.values())
+                launch, msgspec.json.encode(self.settings), log_file.fileno()
             )
         self._on_pid_change()
         # The channel is reset if the process was killed before it had read its settings.

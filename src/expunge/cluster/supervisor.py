@@ -30,9 +30,7 @@ from expunge.cluster.supervisor_server import serve_supervisor_port
 from expunge.cluster.validation import check_machine
 from expunge.config import NodeConfig, ProcessSettings, Role
 from expunge.errors import ExpungeError
-from expunge.services.leader_client import LeaderClient
 from expunge.services.peer_storage import check_peer_archive, check_peer_object_store
-from expunge.services.trainer.heartbeats import MONITOR_INTERVAL_SECONDS, HeartbeatMonitor
 
 if TYPE_CHECKING:
     from expunge.cluster.etcd.member import ManagedEtcd
@@ -67,15 +65,13 @@ class Supervisor:
         try:
             servers.enter_context(self._launcher)
             servers.push_async_callback(self._synchronizer.pool.close)
-            self._heartbeats = HeartbeatMonitor(lambda pid: any(item.get_pid() == pid for item in self._processes))
-            servers.callback(self._heartbeats.close)
             for node in self._list_served_nodes():
                 server = serve_supervisor_port(
                     self._deployment, node, self._synchronizer, self._bucket_confirmer, self._etcd_members.get
                 )
                 await servers.enter_async_context(server)
             await servers.enter_async_context(self._bucket_confirmer)
-            jobs = [self._bucket_confirmer.repeat_checks(), self._rotate_logs(), self._restart_blocked_trainers()]
+            jobs = [self._bucket_confirmer.repeat_checks(), self._rotate_logs()]
             if self._deployment.node_name is not None:
                 jobs.append(self._synchronizer.follow_peers())
             sqlite_path = self._deployment.get_sqlite_path()
@@ -180,8 +176,7 @@ class Supervisor:
 
     def _create_process(self, settings: ProcessSettings, group: ProcessGroup) -> SupervisedProcess:
         if settings.role != "etcd":
-            heartbeat_descriptor = self._heartbeats.write_descriptor if settings.role == "trainer" else None
-            return SupervisedRole(settings, group.id, self._pid_changed.set, self._launcher, heartbeat_descriptor)
+            return SupervisedRole(settings, group.id, self._pid_changed.set, self._launcher)
         from expunge.cluster.etcd.member import ManagedEtcd  # gRPC takes about 0.3 s to import.
 
         self._etcd_members[settings.node] = ManagedEtcd(settings, group.id, self._pid_changed.set, self._synchronizer)
@@ -225,15 +220,6 @@ class Supervisor:
             await asyncio.sleep(1)
             for process in self._processes:
                 process.rotate_log()
-
-    async def _restart_blocked_trainers(self) -> None:
-        while True:
-            await asyncio.sleep(MONITOR_INTERVAL_SECONDS)
-            if reports := self._heartbeats.read_heartbeats():
-                settings = next(process.settings for process in self._processes if process.get_pid() in reports)
-                await self._heartbeats.restart_blocked_trainers(
-                    LeaderClient(self._synchronizer.pool, settings), reports
-                )
 
     async def _kill_stuck_writers(self, sqlite_path: Path) -> None:
         lease_seconds = self._deployment.config.serving.lease_seconds

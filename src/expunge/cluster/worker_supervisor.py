@@ -30,7 +30,6 @@ from expunge.protocol import WORKER_NAME_PREFIX
 from expunge.services.core_dumps import disable_core_dumps
 from expunge.services.ensemble_models import check_model_version
 from expunge.services.identity import create_identity
-from expunge.services.trainer.heartbeats import DESCRIPTOR_VARIABLE, MONITOR_INTERVAL_SECONDS, HeartbeatMonitor
 from expunge.services.worker.protocol import Enrollment
 from expunge.services.worker.server import WorkerServices
 from expunge.training.compilation import compile_kernels
@@ -79,7 +78,6 @@ class WorkerSupervisor:
         self._processes: dict[int, ProcessSettings] = {}
         # The children's standard input. It closes when this process ends, even by SIGKILL, and they then exit.
         self._read_descriptor, self._write_descriptor = os.pipe()
-        self._heartbeats = HeartbeatMonitor(lambda pid: pid in self._processes)
 
     def run_until_stopped(
         self, slot_count: int, predictor_count: int, timeout_seconds: float, on_start: Callable[[], None]
@@ -117,14 +115,13 @@ class WorkerSupervisor:
             set_process_label(f"worker/{settings.role}-{settings.process_index}")
             if settings.role == "predictor":
                 run_role(settings, self._services.run_predictor)
-            os.environ[DESCRIPTOR_VARIABLE] = str(self._heartbeats.write_descriptor)
             run_role(settings, self._services.run_trainer)
         finally:
             os._exit(1)
 
     def _restart_killed_processes(self) -> None:
         while True:
-            pid, wait_status = self._wait_for_exit()
+            pid, wait_status = os.wait()
             if (settings := self._processes.pop(pid, None)) is None:
                 continue
             name, exit_status = f"{settings.role}-{settings.process_index}", os.waitstatus_to_exitcode(wait_status)
@@ -133,17 +130,6 @@ class WorkerSupervisor:
             logger.warning("%s ended with status %d and will restart", name, exit_status)
             time.sleep(RESTART_DELAY_SECONDS)
             self._start_process(settings)
-
-    def _wait_for_exit(self) -> tuple[int, int]:
-        """Like `os.wait`, and meanwhile restart the blocked trainers."""
-        check_time = time.monotonic() + MONITOR_INTERVAL_SECONDS
-        while (result := os.waitpid(-1, os.WNOHANG))[0] == 0:
-            time.sleep(EXIT_POLL_SECONDS)
-            if time.monotonic() >= check_time:
-                if reports := self._heartbeats.read_heartbeats():
-                    asyncio.run(self._services.restart_blocked_trainers(self._settings, self._heartbeats, reports))
-                check_time = time.monotonic() + MONITOR_INTERVAL_SECONDS
-        return result
 
     def _stop_processes(self) -> None:
         for signal_number in (signal.SIGTERM, signal.SIGINT):

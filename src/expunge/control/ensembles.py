@@ -22,6 +22,7 @@ from expunge.catalog import (
     Catalog,
     EnsembleDefinition,
     check_ensemble_name,
+    is_plug_in,
 )
 from expunge.config import Config
 from expunge.control.ingest import MAX_UNCOMPACTED_BATCHES, IngestTracker
@@ -34,9 +35,10 @@ from expunge.control.state.shard_table import CATALOG_KEY
 from expunge.control.state.skipped_attempts import CLOCK_START_SECONDS
 from expunge.control.versions.activation import PredictorRegistry
 from expunge.control.versions.tracker import VersionTracker
-from expunge.errors import ConflictError, EnsembleBusyError, InvalidInputError, PromotionPendingError
+from expunge.errors import ConflictError, EnsembleBusyError, InvalidInputError, NotFoundError, PromotionPendingError
 from expunge.formats import EPOCH_SHIFT
-from expunge.protocol import CreateEnsemble, DeleteEnsemble, PromoteEnsemble
+from expunge.models.pins import add_pin
+from expunge.protocol import CreateEnsemble, DeleteEnsemble, PinModel, PromoteEnsemble, ReportModelCheck, UnpinEnsemble
 
 # A restore may forget ensembles whose objects still exist, so each epoch has its own range of ids.
 IDS_PER_EPOCH = 10**6
@@ -146,6 +148,36 @@ class EnsembleManager:
         self.history.record_change(ensemble.name)
         self._remove_ensemble(ensemble.id, unix_time)
 
+    def pin_model(self, request: PinModel) -> EnsembleDefinition:
+        ensemble = add_pin(self._get_ensemble(request.ensemble_id), request.role, request.fingerprint)
+        self._update_ensemble(ensemble)
+        return ensemble
+
+    def unpin_ensemble(self, request: UnpinEnsemble) -> None:
+        """A process that matched the old pin and still runs is the first to report, so this alone stops none."""
+        ensemble = self._shards.catalog.get_ensemble(request.name)
+        if not is_plug_in(ensemble.specification):
+            raise ConflictError(f"ensemble {ensemble.name} has a built-in model, which has no pins")
+        self.history.check_revision(request.revision, ensemble.name)
+        self.history.record_change(ensemble.name)
+        self._update_ensemble(replace(ensemble, training_pin=None, serving_pin=None, check_error=None))
+
+    def record_model_check(self, request: ReportModelCheck) -> None:
+        self._update_ensemble(replace(self._get_ensemble(request.ensemble_id), check_error=request.error))
+
+    def _get_ensemble(self, ensemble_id: int) -> EnsembleDefinition:
+        if (ensemble := self._shards.catalog.find_ensemble(ensemble_id)) is None:
+            raise NotFoundError(f"no ensemble has {ensemble_id=}; it may have been deleted")
+        return ensemble
+
+    def _update_ensemble(self, ensemble: EnsembleDefinition) -> None:
+        """A change after a rollback must not supersede the promotions and deletions of a later backup."""
+        catalog = self._shards.catalog
+        ensembles = tuple(ensemble if item.id == ensemble.id else item for item in catalog.ensembles)
+        if ensembles != catalog.ensembles:
+            original_revision, _ = catalog.get_precedence()
+            self._change_catalog(replace(catalog, ensembles=ensembles), original_revision)
+
     def _remove_ensemble(self, ensemble_id: int, unix_time: float) -> None:
         """The ensemble's objects become garbage, and the next sweep round, which every purge awaits, deletes them."""
         catalog = self._shards.catalog
@@ -239,11 +271,7 @@ class EnsembleManager:
         self._change_catalog(replace(catalog, last_id=ensemble.id, ensembles=(*catalog.ensembles, ensemble)))
 
     def _finish_build(self, ensemble: EnsembleDefinition) -> None:
-        catalog, ready = self._shards.catalog, replace(ensemble, ready_sequence=self._header.ledger_head.sequence)
-        ensembles = tuple(ready if item.id == ensemble.id else item for item in catalog.ensembles)
-        # A build that resumes after a rollback must not supersede the promotions and deletions of a later backup.
-        original_revision, _ = catalog.get_precedence()
-        self._change_catalog(replace(catalog, ensembles=ensembles), original_revision)
+        self._update_ensemble(replace(ensemble, ready_sequence=self._header.ledger_head.sequence))
         del self._copied_batch_numbers[ensemble.id]
         for shard in self._shards.by_ensemble[ensemble.id]:
             if shard.record.model is not None:

@@ -250,7 +250,17 @@ class ControlMachine:
             case protocol.RemoveNode():
                 self.membership.remove_node(request.name, self.now, request.disk_id)
                 self.purge.require_next_round()
-            case protocol.CreateEnsemble() | protocol.PromoteEnsemble() | protocol.DeleteEnsemble():
+            case protocol.PinModel():
+                self._save_header()  # A deposed leader must not answer with an outdated pin.
+                return self.ensembles.pin_model(request)
+            case protocol.ReportModelCheck():
+                self.ensembles.record_model_check(request)
+            case (
+                protocol.CreateEnsemble()
+                | protocol.PromoteEnsemble()
+                | protocol.DeleteEnsemble()
+                | protocol.UnpinEnsemble()
+            ):
                 catalog = self.shards.catalog
                 self._change_ensembles(request)
                 self.header.change_number += self.shards.catalog != catalog
@@ -293,6 +303,8 @@ class ControlMachine:
                 self.ensembles.promote_ensemble(request)
             case protocol.DeleteEnsemble():
                 self.ensembles.delete_ensemble(request, self.unix_time)
+            case protocol.UnpinEnsemble():
+                self.ensembles.unpin_ensemble(request)
 
     def _commit_batch(self, request: protocol.CommitBatch, attempt: OpenIngestAttempt) -> int:
         if request.object is not None:

@@ -27,6 +27,7 @@ from expunge.models.base import (
     pack_texts,
     select_inputs,
 )
+from expunge.models.fingerprints import get_model_paths
 from expunge.models.fused_ensemble import FusedEnsemble
 from expunge.models.kernels.aggregation import RULES, aggregate_logits
 from expunge.models.linear_fusion import LinearFusion
@@ -52,7 +53,7 @@ class CheckResult(msgspec.Struct, frozen=True):
 
 def check_model(specification: TrainingSpecification, max_seconds: float = math.inf) -> list[CheckResult]:
     """Raise InvalidInputError if the model cannot be loaded. After `max_seconds`, checks of training are skipped."""
-    load_model(specification)
+    get_model_paths(load_model(specification))
     results = []
     deadline = time.monotonic() + max_seconds
     for name, run_check in CHECKS.items():
@@ -68,10 +69,10 @@ def check_model(specification: TrainingSpecification, max_seconds: float = math.
     return results
 
 
-def find_plug_in_error(specification: TrainingSpecification) -> str:
-    """Describe the first check that a plug-in fails, within a time that suits a start. Return "" if there is none."""
+def find_plug_in_error(specification: TrainingSpecification, max_seconds: float = _MAX_START_CHECK_SECONDS) -> str:
+    """Describe the first check that a plug-in fails, or return "". The default `max_seconds` suits a start."""
     if specification.model.name not in BUILT_IN_MODELS:
-        for check in check_model(specification, _MAX_START_CHECK_SECONDS):
+        for check in check_model(specification, max_seconds):
             if check.error:
                 return f"model {specification.model.name} fails `expunge check-model` ({check.name}): {check.error}"
     return ""

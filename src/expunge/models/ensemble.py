@@ -57,9 +57,9 @@ def create_fusion(specification: TrainingSpecification, model: Model) -> Fusion 
     return None
 
 
-def create_ensemble(specification: TrainingSpecification) -> Ensemble:
-    """Return an ensemble without voters."""
-    model = load_model(specification)
+def create_ensemble(specification: TrainingSpecification, model: Model | None = None) -> Ensemble:
+    """Return an ensemble without voters. By default it has a new instance of the model."""
+    model = load_model(specification) if model is None else model
     if fusion := create_fusion(specification, model):
         return FusedEnsemble(fusion)
     return VoterEnsemble.create_empty(model, specification.ensemble)

@@ -55,10 +55,10 @@ def load_model(specification: TrainingSpecification) -> Model:
     return model
 
 
-def compute_specification_digest(specification: TrainingSpecification, model: Model) -> bytes:
+def compute_specification_digest(specification: TrainingSpecification, model_version: str) -> bytes:
     """Return `key[-1]` of the checkpoint chain (I2)."""
     ensemble = msgspec.structs.replace(specification.ensemble, aggregation=specification.ensemble.get_aggregation())
-    return blake3(msgspec.json.encode([ensemble, specification.model, model.version], order="sorted")).digest()
+    return blake3(msgspec.json.encode([ensemble, specification.model, model_version], order="sorted")).digest()
 
 
 def describe_environment(model: Model) -> str:

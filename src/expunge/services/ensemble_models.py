@@ -3,7 +3,7 @@
 A plug-in may be upgraded or uninstalled while its node runs, so each process compares the version that it imports.
 """
 
-from expunge.catalog import EnsembleDefinition, create_built_in_specification, create_default_catalog
+from expunge.catalog import EnsembleDefinition, create_built_in_specification, create_default_catalog, is_plug_in
 from expunge.config import TrainingSpecification
 from expunge.errors import InvalidInputError
 from expunge.formats import ClusterIdentity
@@ -35,6 +35,11 @@ def find_initial_model(identity: ClusterIdentity) -> Model | None:
         return load_ensemble_model(create_default_catalog(identity.specification).get_ensemble(None), identity)
     except Exception:  # A plug-in's import and constructor may raise anything.
         return None
+
+
+def select_built_in_specification(specification: TrainingSpecification) -> TrainingSpecification:
+    """Return the specification whose kernels a process loads at its start, which imports no plug-in."""
+    return create_built_in_specification(specification) if is_plug_in(specification) else specification
 
 
 def select_preloaded_specification(identity: ClusterIdentity) -> TrainingSpecification:

@@ -26,15 +26,14 @@ from expunge.data.records.schema import get_input_field, get_record_schema
 from expunge.formats import ModelReference
 from expunge.models.arrow_inputs import get_inputs
 from expunge.models.base import Weights
-from expunge.models.registry import describe_environment, load_model
-from expunge.models.validation import find_weights_error
+from expunge.models.registry import load_model
 from expunge.models.weights import compute_weights_digest, decode_weights, read_environment
 from expunge.protocol import AuditOutcome
 from expunge.training.context import JobContext
 from expunge.training.manifests import read_manifest
 from expunge.training.objects import read_objects
 from expunge.training.shard_records import RecordRange, ShardReader
-from expunge.training.slice_training import SlicePart, get_labels, group_slices, split_slices, train_parts, train_table
+from expunge.training.slice_training import SlicePart, get_labels, group_slices, split_slices, train_table
 
 
 def _get_training_columns(table: pa.Table, ensemble: EnsembleConfig) -> pa.Table:
@@ -59,7 +58,7 @@ def train_records(table: pa.Table, specification: TrainingSpecification) -> dict
 
 def audit_shard(context: JobContext) -> AuditOutcome:
     """Retrain on the records that the served model states. Both digests are empty for a shard without a model."""
-    snapshot, model = context.job.snapshot, context.model
+    snapshot = context.job.snapshot
     served = snapshot.model
     if served is None:
         return AuditOutcome(b"", b"", 0, snapshot.erasure_sequence)
@@ -78,21 +77,21 @@ def audit_shard(context: JobContext) -> AuditOutcome:
             read_count = record_range.position + 1
             context.report_progress((time.monotonic() - start_time) / read_count * (len(reader.positions) - read_count))
 
-    state = model.create_state()
-    with context.hold_training_lock():
-        record_count = sum(train_parts(model, state, parts) for _, parts in group_slices(iterate_parts()))
-
-    served_data = served_read.result()
-    served_weights = decode_weights(served_data)
-    served_digest = compute_weights_digest(served_weights)
-    if error := find_weights_error(model, served_weights, ensemble.feature_count):
-        # The first release published such weights. They fail even if training reproduces them.
-        return AuditOutcome(served_digest, b"", record_count, served.erasure_sequence, error)
-    trained_environment, environment = read_environment(served_data), describe_environment(model)
+    with context.open_state() as state:
+        with context.hold_training_lock():
+            record_count = sum(state.train_parts(parts) for _, parts in group_slices(iterate_parts()))
+        served_data = served_read.result()
+        served_digest = compute_weights_digest(decode_weights(served_data))
+        if error := state.find_model_error(served_data):
+            # The first release published such weights. They fail even if training reproduces them.
+            return AuditOutcome(served_digest, b"", record_count, served.erasure_sequence, error)
+        computed_digest = state.compute_weights_digest() if record_count else b""
+        state.verify_model()
+    trained_environment, environment = read_environment(served_data), state.environment
     is_same_environment = trained_environment == environment
     return AuditOutcome(
         served_digest=served_digest,
-        computed_digest=compute_weights_digest(model.export_weights(state)) if record_count else b"",
+        computed_digest=computed_digest,
         record_count=record_count,
         erasure_sequence=served.erasure_sequence,
         note="" if is_same_environment else f"trained on [{trained_environment}], audited on [{environment}]",

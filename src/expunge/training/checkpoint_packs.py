@@ -22,6 +22,7 @@ from expunge.formats import ByteRange, ObjectReference
 from expunge.models.weights import Buffer
 from expunge.training.context import JobContext
 from expunge.training.objects import Data, ObjectAccess, PackWriter, read_ahead
+from expunge.training.training_state import EncodedCheckpoint
 
 logger = logging.getLogger(__name__)
 
@@ -96,13 +97,14 @@ class CheckpointWriter:
         self._entries: list[CheckpointEntry] = []
 
     def append(
-        self, chain_key: bytes, parts: Sequence[Buffer], *, is_full: bool, is_durable: bool, known_digest: bytes = b""
+        self, chain_key: bytes, checkpoint: EncodedCheckpoint, *, is_durable: bool, known_digest: bytes = b""
     ) -> None:
-        """Write a checkpoint that consists of `parts`. The caller may overwrite them afterwards."""
+        parts, is_full, is_copy = checkpoint
         size = sum(map(len, parts))
         if is_durable:
             key = self._context.create_key(f"checkpoint-{next(self._object_numbers)}")
-            future = self._context.objects.start_put(key, b"".join(parts), is_durable=is_durable)
+            data = memoryview(parts[0]) if is_copy else b"".join(parts)
+            future = self._context.objects.start_put(key, data, is_durable=is_durable)
             self._add_write(_PendingWrite(future, size, [_WrittenCheckpoint(chain_key, is_full, None)]))
             return
         if size >= MIN_BLOCK_BYTES:
@@ -123,9 +125,8 @@ class CheckpointWriter:
             if data is not None:
                 _, block = _get_block(entry)
                 digest = block.digest if block.size == entry.size else b""
-                self.append(
-                    entry.chain_key, [data], is_full=entry.is_full, is_durable=entry.is_durable, known_digest=digest
-                )
+                checkpoint = EncodedCheckpoint([data], entry.is_full)
+                self.append(entry.chain_key, checkpoint, is_durable=entry.is_durable, known_digest=digest)
 
     def copy_stale_entries(self, entries: list[CheckpointEntry], max_bytes: float = math.inf) -> list[CheckpointEntry]:
         """Write those of `entries` again that lie in stale packs, unless they exceed `max_bytes`. Return the others."""

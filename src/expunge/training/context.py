@@ -8,24 +8,41 @@ from dataclasses import dataclass, field
 
 from expunge.config import TrainingSpecification
 from expunge.data.tombstones.index import TombstoneIndex
+from expunge.errors import InvariantError
 from expunge.formats import ObjectReference, create_object_key, get_shard_group
-from expunge.models.base import Model
 from expunge.protocol import Job
 from expunge.training.audit_tombstones import AuditTombstones
 from expunge.training.batch_reader import BatchIndexCache
 from expunge.training.objects import ObjectAccess
+from expunge.training.training_state import TrainingState
 
-_LOCK_POLL_SECONDS = 0.05
+CANCELLATION_POLL_SECONDS = 0.05
 # Under load, the next job needs about this long to be dispatched and to read its first objects.
 _ANNOUNCEMENT_SECONDS = 0.05
+
+
+@contextlib.contextmanager
+def hold_lock(lock: threading.Lock, cancellation: threading.Event) -> Iterator[None]:
+    """Raise CancelledError if `cancellation` is set during the wait for `lock`."""
+    while not lock.acquire(timeout=CANCELLATION_POLL_SECONDS):
+        if cancellation.is_set():
+            raise CancelledError
+    try:
+        yield
+    finally:
+        lock.release()
+
+
+def _refuse_state() -> contextlib.AbstractContextManager[TrainingState]:
+    raise InvariantError("only a train or audit job has a training state")
 
 
 @dataclass(frozen=True, kw_only=True)
 class JobContext:
     job: Job
     specification: TrainingSpecification
-    # May construct a plug-in, which only a train or audit job can do without disturbing another plug-in.
-    load_model: Callable[[], Model]
+    # For a plug-in, this waits until its process has started and no other job uses it.
+    open_state: Callable[[], contextlib.AbstractContextManager[TrainingState]] = _refuse_state
     objects: ObjectAccess
     # These end with the snapshot's `ledger_head`. An audit has only the second, and every other job only the first.
     tombstones: TombstoneIndex
@@ -41,23 +58,13 @@ class JobContext:
     min_slice_seconds: float = 0
     progress_interval_seconds: float = 2
 
-    @property
-    def model(self) -> Model:
-        return self.load_model()
-
     def check_cancellation(self, wait_seconds: float = 0) -> None:
         """Raise CancelledError if the job is cancelled now or within `wait_seconds`."""
         if self.cancellation.wait(wait_seconds) if wait_seconds > 0 else self.cancellation.is_set():
             raise CancelledError
 
-    @contextlib.contextmanager
-    def hold_training_lock(self) -> Iterator[None]:
-        while not self.training_lock.acquire(timeout=_LOCK_POLL_SECONDS):
-            self.check_cancellation()
-        try:
-            yield
-        finally:
-            self.training_lock.release()
+    def hold_training_lock(self) -> contextlib.AbstractContextManager[None]:
+        return hold_lock(self.training_lock, self.cancellation)
 
     def report_progress(self, remaining_seconds: float) -> None:
         """Announce the end of the job if the next one needs `remaining_seconds` to become ready to train."""

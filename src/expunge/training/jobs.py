@@ -9,11 +9,6 @@ from msgspec.structs import replace
 from expunge.data.objects.shard_manifest import CheckpointEntry, ShardManifest
 from expunge.errors import ExpungeError, InvalidInputError, InvariantError, ObjectUnavailableError
 from expunge.formats import ModelReference
-from expunge.models.base import State
-from expunge.models.checksums import compute_voter_checksum
-from expunge.models.registry import describe_environment
-from expunge.models.validation import find_weights_error
-from expunge.models.weights import compute_weights_digest, encode_sparse_weights, encode_weights
 from expunge.protocol import FinishAudit, FinishCopy, FinishShardJob
 from expunge.training.audit import audit_shard
 from expunge.training.checkpoint_packs import CheckpointWriter, find_stale_entries
@@ -24,7 +19,8 @@ from expunge.training.manifests import count_undated_records, read_manifest
 from expunge.training.old_formats.model_v1 import is_model_v1, migrate_model_v1
 from expunge.training.record_copy import copy_records
 from expunge.training.shard_update import ShardUpdate
-from expunge.training.slice_training import group_slices, train_parts
+from expunge.training.slice_training import group_slices
+from expunge.training.training_state import ExportedModel, TrainingState
 
 logger = logging.getLogger(__name__)
 
@@ -84,17 +80,20 @@ def _train_shard(context: JobContext, manifest: ShardManifest) -> FinishShardJob
     # The leader restores dropped checkpoints by a retrain from nothing, so only that job waits for the disk.
     checkpoint_writer = CheckpointWriter(context, is_droppable=not snapshot.ignores_checkpoints)
     record_counts = [entry.record_count for entry in update.manifest.slices]
-    chain = CheckpointChain(context, update.manifest, checkpoint_writer)
-    state = chain.load_state()
-    first_position, training_seconds = chain.position, 0.0
-    if first_position < len(record_counts):
-        with context.hold_training_lock():
-            training_seconds = _train_slices(context, manifest, update, chain, state)
-    context.announce_end()
-
-    model = (
-        _write_model(context, manifest, writes, state, sum(record_counts), chain.is_durable) if record_counts else None
-    )
+    with context.open_state() as state:
+        chain = CheckpointChain(context, update.manifest, checkpoint_writer, state.model_version)
+        chain.load_state(state)
+        first_position, training_seconds = chain.position, 0.0
+        if first_position < len(record_counts):
+            state_bytes = state.start_checkpoints()
+            with context.hold_training_lock():
+                training_seconds = _train_slices(context, manifest, update, chain, state, state_bytes)
+        context.announce_end()
+        exported = state.export_model() if record_counts else None
+        state.verify_model()
+    model = None
+    if exported is not None:
+        model = _write_model(context, manifest, writes, exported, sum(record_counts), chain.is_durable)
     weights_digest = model.weights_digest if model else b""
     results = context.tombstones.create_results(
         snapshot.shard_index, manifest.erasure_sequence, snapshot.erasure_sequence, update.matches, weights_digest
@@ -112,19 +111,24 @@ def _train_shard(context: JobContext, manifest: ShardManifest) -> FinishShardJob
 
 
 def _train_slices(
-    context: JobContext, manifest: ShardManifest, update: ShardUpdate, chain: CheckpointChain, state: State
+    context: JobContext,
+    manifest: ShardManifest,
+    update: ShardUpdate,
+    chain: CheckpointChain,
+    state: TrainingState,
+    state_bytes: int,
 ) -> float:
     """Train `state` on the slices after `chain.position`. Return the time spent on that, without the checkpoints."""
     entries = update.manifest.slices[chain.position :]
     slices = group_slices(update.iterate_parts(entries[0].index))
     training_seconds = 0.0
-    durable_slice_seconds = compute_durable_slice_seconds(sum(array.nbytes for array in state.values()))
+    durable_slice_seconds = compute_durable_slice_seconds(state_bytes)
     last_commit_time = first_start_time = time.monotonic()
     trained_record_count, total_record_count = 0, sum(entry.record_count for entry in entries)
     for trained_count, entry in enumerate(entries, 1):
         index, parts = next(slices, (entry.index, ()))
         start_time = time.monotonic()
-        record_count = train_parts(context.model, state, parts, chain.changed_rows)
+        record_count = state.train_parts(parts)
         slice_seconds = time.monotonic() - start_time
         if (index, record_count) != (entry.index, entry.record_count):
             raise InvariantError(
@@ -142,28 +146,31 @@ def _train_slices(
         is_slow = max(slice_seconds, context.min_slice_seconds) >= durable_slice_seconds
         chain.append_checkpoint(state, is_durable=should_commit or is_slow)
         if should_commit:
+            state.verify_model()
             _commit_checkpoints(context, manifest, f"manifest-{chain.position}", chain.wait_for_entries())
             last_commit_time = time.monotonic()
     return training_seconds
 
 
 def _write_model(
-    context: JobContext, manifest: ShardManifest, writes: DurableWrites, state: State, record_count: int, is_slow: bool
+    context: JobContext,
+    manifest: ShardManifest,
+    writes: DurableWrites,
+    exported: ExportedModel,
+    record_count: int,
+    is_slow: bool,
 ) -> ModelReference:
     """`is_slow` means that the last checkpoint was worth replicating, and so the model is worth a durable write."""
-    snapshot, model = context.job.snapshot, context.model
-    weights = model.export_weights(state)
-    if error := find_weights_error(model, weights, context.specification.ensemble.feature_count):
+    snapshot = context.job.snapshot
+    parts, weights_digest, checksum, error = exported
+    if error:
         # A committed checkpoint may hold the invalid state, so the next attempt must not resume from one.
         _commit_checkpoints(context, manifest, "manifest-reset", [])
         raise InvalidInputError(f"the model was not published: {error}")
-    checksum = compute_voter_checksum(context.specification, model, weights)
-    # Predictors share a mapping of each model that is not fused, and a sparse array would need a copy in each.
-    encode = encode_sparse_weights if checksum is not None else encode_weights
-    data = encode(weights, describe_environment(model))
+    data = memoryview(parts[0]) if len(parts) == 1 else b"".join(parts)
     return ModelReference(
         writes.add_object("model", data) if is_slow or checksum is None else writes.add_fast_model(data),
-        compute_weights_digest(weights),
+        weights_digest,
         snapshot.erasure_sequence,
         snapshot.batch_number,
         record_count,

@@ -20,7 +20,7 @@ from expunge.formats import ByteRange, ModelReference, ObjectReference, ShardCop
 from expunge.models.base import Model
 from expunge.protocol import Job, ShardSnapshot
 from expunge.training.checkpoint_packs import CheckpointWriter
-from expunge.training.checkpoints import CanonicalCheckpointChain, CheckpointChain
+from expunge.training.checkpoints import CheckpointChain
 from expunge.training.context import JobContext
 from expunge.training.durable_writes import DurableWrites
 from expunge.training.manifests import count_undated_records, read_manifest
@@ -79,7 +79,6 @@ class ShardCopier(ObjectAccess):
         context = JobContext(
             job=Job(self.attempt_id, "rewrite", snapshot),
             specification=self.specification,
-            load_model=lambda: self.model,
             objects=self,
             tombstones=self.tombstones,
             commit_checkpoints=lambda manifest: None,
@@ -107,9 +106,11 @@ class ShardCopier(ObjectAccess):
             model = replace(model, reference=writes.add_object("model", model_data))
 
         slices, new_manifest = update.manifest.slices, self._copy_records(writes, update.manifest)
-        chain_type = CanonicalCheckpointChain if self.hides_last_job else CheckpointChain
-        chain = chain_type(context, update.manifest, CheckpointWriter(context))
-        chain.copy_checkpoints()
+        chain = CheckpointChain(context, update.manifest, CheckpointWriter(context), self.model.version)
+        if self.hides_last_job:
+            chain.copy_canonical_checkpoints(self.model)
+        else:
+            chain.copy_checkpoints()
         results = self.tombstones.create_results(
             snapshot.shard_index, manifest.erasure_sequence, snapshot.erasure_sequence, update.matches, b""
         )

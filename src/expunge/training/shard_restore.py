@@ -164,7 +164,6 @@ class ShardRestorer:
         context = JobContext(
             job=Job(attempt_id, "copy", self._create_snapshot(copy.shard_index, copy), copy_targets=(target,)),
             specification=self.specification,
-            load_model=lambda: self.model,
             objects=objects,
             tombstones=self.tombstones,
             commit_checkpoints=lambda manifest: None,

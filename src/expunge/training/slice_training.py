@@ -64,14 +64,14 @@ def train_parts(model: Model, state: State, parts: Iterable[SlicePart], changed_
             model.train_ranges(state, part.inputs, part.labels, part.ranges, changed_rows)
             record_count += part.record_count
     else:
-        for buffer in _join_parts(parts):
+        for buffer in join_parts(parts):
             model.train_slice(state, *buffer.get_records())
             record_count += len(buffer.labels)
             del buffer  # Otherwise it stays in memory while the next one fills.
     return record_count
 
 
-class _RecordBuffer:
+class RecordBuffer:
     """Copies of records with up to MAX_CALL_BYTES of input. A bytearray grows without a second copy."""
 
     def __init__(self) -> None:
@@ -100,15 +100,15 @@ class _RecordBuffer:
         return np.frombuffer(self._data, np.float32).reshape(len(labels), -1), labels
 
 
-def _join_parts(parts: Iterable[SlicePart]) -> Iterator[_RecordBuffer]:
+def join_parts(parts: Iterable[SlicePart]) -> Iterator[RecordBuffer]:
     """I1: where a buffer ends depends on the remaining records alone, and not on the segments that hold them."""
-    buffer = _RecordBuffer()
+    buffer = RecordBuffer()
     for part in parts:
         for start, end in part.ranges.tolist():
             while start < end:
                 start += buffer.append_records(select_inputs(part.inputs, start, end), part.labels[start:end])
                 if start < end:
                     yield buffer
-                    buffer = _RecordBuffer()
+                    buffer = RecordBuffer()
     if buffer.labels:
         yield buffer

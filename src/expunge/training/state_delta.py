@@ -186,8 +186,8 @@ def copy_state(state: State) -> State:
     return {name: np.array(array, order="C") for name, array in state.items()}
 
 
-def _describe_layout(state: State) -> list[tuple[str, object, object]]:
-    return [(name, array.dtype, array.shape) for name, array in state.items()]
+def _describe_layout(state: State) -> dict[str, tuple[object, object]]:
+    return {name: (array.dtype, array.shape) for name, array in state.items()}
 
 
 class _Section(NamedTuple):

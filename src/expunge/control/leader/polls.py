@@ -1,10 +1,12 @@
 """Replies to long polls. They are computed between iterations, from committed state."""
 
+from itertools import chain
 from typing import Any
 
 import msgspec
 
 from expunge import protocol
+from expunge.catalog import EnsembleDefinition, is_plug_in
 from expunge.control.machine import ControlMachine
 
 POLL_TYPES = (
@@ -70,4 +72,25 @@ def _answer_trainer(
         trainer.contact_time = now
         trainer.finished_attempt_ids.clear()
     new_jobs = [job for job in jobs if job.attempt_id not in request.known_attempt_ids]
-    return protocol.JobAssignment(attempt_ids, new_jobs, machine.membership.list_storage_nodes())
+    plug_ins = [item for item in machine.shards.catalog.ensembles if is_plug_in(item.specification)]
+    return protocol.JobAssignment(
+        attempt_ids,
+        new_jobs,
+        machine.membership.list_storage_nodes(),
+        plug_in_ensemble_ids=tuple(ensemble.id for ensemble in plug_ins),
+        unchecked_ensemble=_find_unchecked_ensemble(machine, plug_ins, request.trainer_id),
+    )
+
+
+def _find_unchecked_ensemble(
+    machine: ControlMachine, plug_ins: list[EnsembleDefinition], trainer_id: str
+) -> EnsembleDefinition | None:
+    """The oldest trainers check one ensemble each, those of nodes first. A check that hangs delays no newer one."""
+    if not (unchecked := [ensemble for ensemble in reversed(plug_ins) if ensemble.check_error is None]):
+        return None
+    trainers = machine.trainers.trainers.values()
+    checkers = chain(
+        (trainer.id for trainer in trainers if not protocol.is_worker_name(trainer.node_name)),
+        (trainer.id for trainer in trainers if protocol.is_worker_name(trainer.node_name)),
+    )
+    return dict(zip(checkers, unchecked, strict=False)).get(trainer_id)

@@ -54,7 +54,12 @@ LEDGER_TIMEOUT_SECONDS = 5
 RETRY_DELAY_SECONDS = 0.05
 # A leader without an event for this long was stalled. It reads the requests of that time within as long again.
 STALL_SECONDS = 1
-CATALOG_REQUEST_TYPES = (protocol.CreateEnsemble, protocol.PromoteEnsemble, protocol.DeleteEnsemble)
+CATALOG_REQUEST_TYPES = (
+    protocol.CreateEnsemble,
+    protocol.PromoteEnsemble,
+    protocol.DeleteEnsemble,
+    protocol.UnpinEnsemble,
+)
 # The type of the event that confirms each type of ledger command.
 _CONFIRMATION_TYPES: dict[type[Command], type[Event]] = {
     events.AppendEntry: events.EntryAppended,

@@ -52,6 +52,8 @@ def list_ensemble_problems(machine: ControlMachine) -> Iterator[Problem]:
         shards = machine.shards.by_ensemble[ensemble.id]
         if error := _find_model_error(machine, ensemble):
             yield create_problem("predictions_stopped" if shards[0].is_promoted else "ensemble_failing", f"{error}.")
+        if ensemble.check_error:
+            yield create_problem("model_nonconforming", f"In ensemble {ensemble.name}, {ensemble.check_error}.")
         if shards[0].is_promoted:
             continue
         if indexes := [index for index, shard in enumerate(shards) if shard.record.has_failed_audit]:

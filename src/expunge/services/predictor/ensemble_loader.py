@@ -14,20 +14,22 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from expunge.catalog import DEFAULT_ENSEMBLE_ID, EnsembleDefinition, get_local_index
+from expunge.catalog import DEFAULT_ENSEMBLE_ID, EnsembleDefinition, get_local_index, is_plug_in
 from expunge.config import TrainingSpecification
 from expunge.control.quorum.lease import NO_VERSION
-from expunge.errors import ExpungeError, UnavailableError, UnreadableModelsError
+from expunge.errors import ExpungeError, InvalidInputError, UnavailableError, UnreadableModelsError
 from expunge.formats import ClusterIdentity, Voter
+from expunge.models.base import Model
 from expunge.models.ensemble import ServedEnsemble, create_ensemble, create_fusion
-from expunge.models.registry import load_model
 from expunge.models.validation import create_probe_input
 from expunge.models.voter_ensemble import VoterEnsemble
 from expunge.models.weights import decode_weights, encode_weights
 from expunge.protocol import VersionUpdate
-from expunge.services.ensemble_models import find_initial_model, load_ensemble_model
+from expunge.services.ensemble_models import load_ensemble_model
+from expunge.services.leader_client import LeaderCaller
 from expunge.services.predictor.committed_versions import CommittedVersion
 from expunge.services.predictor.model_loader import ModelLoader
+from expunge.services.predictor.plug_in_monitor import MonitoredEnsemble, PlugInMonitor
 from expunge.services.predictor.sum_loader import SumLoader
 from expunge.services.sums.reducer_client import ReducerClient
 from expunge.services.sums.result_cache import ResultCache
@@ -39,6 +41,7 @@ logger = logging.getLogger(__name__)
 ShardVoters = frozenset[tuple[int, Voter]]
 
 MODEL_RETRY_SECONDS = 5
+MONITOR_INTERVAL_SECONDS = 0.25
 LOAD_RETRY_SECONDS = 0.1
 # What was loaded for an announcement is kept for this long, in which the leader commits it or never will.
 PREFETCH_RETENTION_SECONDS = 2.0
@@ -58,22 +61,23 @@ class LoaderResources(NamedTuple):
     identity: ClusterIdentity
     # One slot for each model that the limit on open files lets this process share.
     sharing_slots: threading.Semaphore
+    leader: LeaderCaller
 
 
 @dataclass(slots=True)
 class _PendingVersion:
     version: CommittedVersion
+    definition: EnsembleDefinition
     voters: ShardVoters
     attempt_count: int = 0
     # True from the start of an attempt until the next is due.
     is_attempted: bool = False
 
 
-def compile_scoring_kernels(specification: TrainingSpecification) -> None:
+def compile_scoring_kernels(specification: TrainingSpecification, model: Model) -> None:
     """Add, score and drop an untrained model, so that no compilation stalls a request or a confirmation."""
-    model = load_model(specification)
     weights = decode_weights(encode_weights(model.export_weights(model.create_state())))
-    ensemble = create_ensemble(specification).replace_voters({0: weights})
+    ensemble = create_ensemble(specification, model).replace_voters({0: weights})
     ensemble.compute_scores(create_probe_input(specification.ensemble.feature_count))
     ensemble.replace_voters({0: weights}).replace_voters({0: None})
 
@@ -98,6 +102,7 @@ class EnsembleLoader:
         self.unreadable_keys: list[str] = []
         # Why this machine cannot load the ensemble's model.
         self.model_error: str | None = None
+        # As in the latest version.
         self._definition = definition
         self._resources = resources
         self._get_target_version = get_target_version
@@ -120,9 +125,11 @@ class EnsembleLoader:
         self._individual_prefetch: asyncio.Task[None] | None = None
         # None until the model is loaded, and after `close`.
         self._loader: ModelLoader | SumLoader | None = None
+        self._monitor: PlugInMonitor | None = None
         self._preparation: asyncio.Task[None] | None = None
-        if definition.id == DEFAULT_ENSEMBLE_ID and find_initial_model(resources.identity) is not None:
-            self._loader = self._create_loader()  # The process has compiled its kernels at its start.
+        if definition.id == DEFAULT_ENSEMBLE_ID and not is_plug_in(definition.specification):
+            # The process has compiled its kernels at its start.
+            self._loader = self._create_loader(load_ensemble_model(definition, resources.identity))
         else:
             self._preparation = resources.tasks.create_task(self._prepare_model())
 
@@ -134,12 +141,12 @@ class EnsembleLoader:
         self._loader = None
         self._ensembles.close()
 
-    def add_version(self, version: CommittedVersion) -> None:
+    def add_version(self, version: CommittedVersion, definition: EnsembleDefinition) -> None:
         changes = self._select_shards(version.find_changes(self._latest))
-        pending = _PendingVersion(version, self._apply_changes(changes))
+        pending = _PendingVersion(version, definition, self._apply_changes(changes))
         self._pending_versions.setdefault(version.version, pending)
         if version.version > self._latest.version:
-            self._latest, self._latest_voters = version, pending.voters
+            self._latest, self._latest_voters, self._definition = version, pending.voters, definition
         self._start_loads()
 
     def prefetch_models(self, update: VersionUpdate) -> None:
@@ -173,26 +180,43 @@ class EnsembleLoader:
     async def _prepare_model(self) -> None:
         """A model that this machine cannot load must not stop the other ensembles."""
 
-        def load_model_and_create_loader() -> ModelLoader | SumLoader:
-            load_ensemble_model(self._definition, self._resources.identity)
-            compile_scoring_kernels(self._definition.specification)
-            return self._create_loader()
+        def load_model() -> tuple[ModelLoader | SumLoader, PlugInMonitor | None]:
+            specification, resources = self._definition.specification, self._resources
+            model = load_ensemble_model(self._definition, resources.identity)
+            compile_scoring_kernels(specification, model)
+            monitor = PlugInMonitor(specification, model, resources.leader) if is_plug_in(specification) else None
+            return self._create_loader(model), monitor
 
         while self._loader is None:
             try:
-                self._loader = await asyncio.to_thread(load_model_and_create_loader)
-            except Exception as error:
-                reason = error if isinstance(error, ExpungeError) else type(error).__name__
-                logger.error("cannot load the model of ensemble %s: %s", self._definition.name, reason)
-                self.model_error = str(reason)
-                self._report_failure()
+                loader, self._monitor = await asyncio.to_thread(load_model)
+                if self._monitor and (pin_error := await self._monitor.wait_for_pin(lambda: self._definition)):
+                    raise InvalidInputError(pin_error)
+                self._loader = loader
+            except (Exception, SystemExit) as error:
+                self._set_model_error(str(error) if isinstance(error, ExpungeError) else type(error).__name__)
                 await asyncio.sleep(MODEL_RETRY_SECONDS)
-        self.model_error = None
+        self._set_model_error(None)
         self._start_loads()
+        if self._monitor:
+            await self._monitor_plug_in(self._monitor)
 
-    def _create_loader(self) -> ModelLoader | SumLoader:
+    async def _monitor_plug_in(self, monitor: PlugInMonitor) -> None:
+        """The operator may remove the pin, which this process or another then sets again."""
+        while True:
+            await asyncio.sleep(MONITOR_INTERVAL_SECONDS)
+            await monitor.repeat_probe()
+            self._set_model_error(monitor.probe_error or await monitor.wait_for_pin(lambda: self._definition))
+
+    def _set_model_error(self, model_error: str | None) -> None:
+        if model_error != self.model_error:
+            if model_error:
+                logger.error("cannot load the model of ensemble %s: %s", self._definition.name, model_error)
+            self.model_error = model_error
+            self._report_failure()
+
+    def _create_loader(self, model: Model) -> ModelLoader | SumLoader:
         specification, resources = self._definition.specification, self._resources
-        model = load_model(specification)
         if fusion := create_fusion(specification, model):
             return SumLoader(fusion, resources.node_name, resources.reducers)
         empty_ensemble = VoterEnsemble.create_empty(model, specification.ensemble)
@@ -206,7 +230,11 @@ class EnsembleLoader:
         for number, pending in sorted(self._pending_versions.items()):
             if number not in (served_version, self._latest.version):
                 del self._pending_versions[number]
-            elif self._loader is None or pending.is_attempted:
+            elif (
+                self._loader is None
+                or pending.is_attempted
+                or (self._monitor and not self._monitor.can_serve(pending.definition))
+            ):
                 continue
             # Without a task, because each iteration of the event loop takes tens of milliseconds under overload.
             elif ensemble := self._ensembles.find_result(pending.voters):
@@ -240,7 +268,8 @@ class EnsembleLoader:
             self._ended_version, self.unreadable_keys = version.version, []
         if self._pending_versions.pop(version.version, None) or version.version > self._loaded_version:
             self._loaded_version = max(self._loaded_version, version.version)
-            self._report_version(self._definition.id, version, ensemble)
+            served = MonitoredEnsemble(ensemble, self._monitor) if self._monitor else ensemble
+            self._report_version(self._definition.id, version, served)
 
     async def _load_announcements(self) -> None:
         while self._announcement is not None:

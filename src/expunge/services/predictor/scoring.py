@@ -11,6 +11,7 @@ from expunge.errors import ExpungeError
 from expunge.models.ensemble import ServedEnsemble
 from expunge.models.validation import create_probe_input
 from expunge.services.predictor.inputs import pack_inputs
+from expunge.services.predictor.plug_in_monitor import ModelChangedError
 
 logger = logging.getLogger(__name__)
 
@@ -96,6 +97,8 @@ class Scorer:
         start_time = time.perf_counter()
         try:
             scores: list[float] = ensemble.compute_scores(pack_inputs(inputs)).tolist()
+        except ModelChangedError as error:
+            return error
         except Exception as error:
             # A plug-in model may raise anything, and its message may quote an input.
             logger.error("the model raised %s", type(error).__name__)

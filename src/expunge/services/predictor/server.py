@@ -108,7 +108,9 @@ class Predictor:
         self._lease = lease = Lease(secrets.token_hex(16), config.serving.lease_seconds)
         sharing_slots = threading.Semaphore(count_sharing_slots(http_limits.max_connection_count))
         identity = create_identity(settings)
-        resources = LoaderResources(node.name, object_store, self._reducers, self._tasks, identity, sharing_slots)
+        resources = LoaderResources(
+            node.name, object_store, self._reducers, self._tasks, identity, sharing_slots, leader
+        )
         self._loader = loader = VersionLoader(config, lease, resources)
         self._rounds = rounds = RoundRunner(lease, loader, grantors)
         self._page_reader = PageReader(lease, loader, rounds, metadata_store)
@@ -162,7 +164,8 @@ class Predictor:
             self._http.head_cache.clear()  # A cached head is not authorized again.
 
     def is_serving(self) -> bool:
-        return not self._http.is_draining and self._lease.is_held(read_lease_clock())
+        has_lease = self._lease.is_held(read_lease_clock())
+        return has_lease and not self._http.is_draining and not self._loader.has_promoted_model_error()
 
     def count_voters(self, ensemble_name: str | None) -> int:
         loaded = self._loader.find_ensemble(ensemble_name)
@@ -220,7 +223,7 @@ class Predictor:
 def prepare_predictor_process(settings: ProcessSettings) -> HttpLimits:
     specification = select_preloaded_specification(create_identity(settings))
     http_limits = HttpLimits(reserve_file_descriptors(specification))
-    compile_scoring_kernels(specification)
+    compile_scoring_kernels(specification, load_model(specification))
     return http_limits
 
 

@@ -70,6 +70,9 @@ class VersionLoader:
     def list_model_errors(self) -> tuple[tuple[int, str], ...]:
         return tuple((key, loader.model_error) for key, loader in self._loaders.items() if loader.model_error)
 
+    def has_promoted_model_error(self) -> bool:
+        return any(ensemble_id == self.catalog.promoted_id for ensemble_id, _ in self.list_model_errors())
+
     @property
     def unreadable_keys(self) -> tuple[str, ...]:
         """The models that no reachable node had when a version last failed to load."""
@@ -148,7 +151,7 @@ class VersionLoader:
                     self._record_prefetch,
                     self._report_failure,
                 )
-            self._loaders[definition.id].add_version(version)
+            self._loaders[definition.id].add_version(version, definition)
         return True
 
     def prefetch_models(self, update: VersionUpdate) -> None:

@@ -3,19 +3,17 @@
 import asyncio
 import contextlib
 import functools
-import importlib
 import logging
 import secrets
 import threading
 import traceback
 from collections import defaultdict, deque
 from collections.abc import Iterator
-from concurrent import futures
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 
-from expunge.catalog import DEFAULT_ENSEMBLE_ID, MAX_ENSEMBLE_COUNT, EnsembleDefinition, resolve_catalog
+from expunge.catalog import DEFAULT_ENSEMBLE_ID, EnsembleDefinition, is_plug_in, resolve_catalog
 from expunge.config import ProcessSettings
-from expunge.errors import AttemptClosedError, ExpungeError, InvalidInputError, InvariantError, UnavailableError
+from expunge.errors import AttemptClosedError, ExpungeError, InvariantError, UnavailableError
 from expunge.formats import LedgerHead, ObjectReference
 from expunge.models.base import Model
 from expunge.protocol import (
@@ -31,15 +29,16 @@ from expunge.protocol import (
     Request,
     is_worker_name,
 )
-from expunge.services.ensemble_models import find_initial_model, load_ensemble_model, select_preloaded_specification
+from expunge.services.ensemble_models import load_ensemble_model, select_built_in_specification
 from expunge.services.identity import create_identity
 from expunge.services.leader_client import LeaderCaller, LeaderClient
 from expunge.services.node_ledger import NodeLedger
 from expunge.services.object_access import BlockingObjectAccess, LocalObjectAccess
+from expunge.services.plug_ins.process import PlugInError
 from expunge.services.tombstone_follower import TombstoneFollower
 from expunge.services.trainer.audit_ledger import AuditLedger
+from expunge.services.trainer.plug_in_runner import PlugInJob, PlugInRunner, UnusableModelError, check_plug_in
 from expunge.services.trainer.segment_patches import SegmentPatcher
-from expunge.services.trainer.watchdog import JobWatchdog, calls_plug_in, is_plug_in
 from expunge.storage.ledger.client import Ledger
 from expunge.storage.objects.backends import open_object_store
 from expunge.storage.objects.interface import ObjectStore
@@ -51,6 +50,7 @@ from expunge.training.batch_reader import BatchIndexCache
 from expunge.training.compilation import compile_kernels
 from expunge.training.context import JobContext
 from expunge.training.jobs import run_job
+from expunge.training.training_state import LocalTrainingState, TrainingState
 from expunge.transport.rpc import RpcPool
 
 logger = logging.getLogger(__name__)
@@ -61,6 +61,8 @@ _RETIRED_ATTEMPT_COUNT = 1024
 # The running jobs, and the results that a failed leader may not have committed.
 _MAX_OFFER_COUNT = 2 * (1 + MAX_ENDING_JOBS)
 _FILE_THREAD_COUNT = 2
+# A thread that outlives the cancellation of its job by this long, as on a stalled disk, restarts the trainer.
+CANCELLATION_TIMEOUT_SECONDS = 30
 
 
 def _select_io_class(job: Job, ensemble: EnsembleDefinition) -> IoClass:
@@ -69,10 +71,11 @@ def _select_io_class(job: Job, ensemble: EnsembleDefinition) -> IoClass:
     return IoClass.INGEST if job.kind == "train" and ensemble.is_ready else IoClass.BACKGROUND
 
 
-def _import_plug_in(ensemble: EnsembleDefinition) -> None:
-    """An import may be slow, so no other job waits for it. The load of the model reports its failure."""
-    with contextlib.suppress(Exception, SystemExit):
-        importlib.import_module(ensemble.specification.model.name.partition(":")[0])
+def _describe_error(error: Exception, job: Job) -> str:
+    """The message of a foreign exception may quote a record."""
+    if isinstance(error, PlugInError):
+        return f"{error} in the {job.kind} job"
+    return str(error) if isinstance(error, ExpungeError) else f"{type(error).__name__} in the {job.kind} job"
 
 
 class Trainer:
@@ -95,19 +98,20 @@ class Trainer:
         self._local_objects = local_objects
         self._id = f"{settings.node.name}/{settings.process_index}/{secrets.token_hex(8)}"
         self._default_ensemble = resolve_catalog(None, settings.config).get_ensemble(None)
-        initial_model = find_initial_model(create_identity(settings))
-        # By ensemble id, oldest first.
-        self._models = {} if initial_model is None else {DEFAULT_ENSEMBLE_ID: initial_model}
+        self._identity = create_identity(settings)
+        # By ensemble id: the built-in models, the plug-ins' processes, and the running conformance checks.
+        self._models: dict[int, Model] = {}
         self._model_lock = threading.Lock()
-        # The plug-in ensembles that are loaded, and have yet to train a placeholder record.
-        self._uncompiled_ids: set[int] = set()
-        self._warm_up_lock = threading.Lock()
+        self._runners: dict[int, PlugInRunner] = {}
+        self._checks: dict[int, asyncio.Task[None]] = {}
+        self._stop = asyncio.Event()
+        if not is_plug_in(self._default_ensemble.specification):  # `run_trainer` has loaded its kernels.
+            self._models[DEFAULT_ENSEMBLE_ID] = load_ensemble_model(self._default_ensemble, self._identity)
         self._batch_indexes = BatchIndexCache()
         # Rewrites have their own thread, so that purging never waits for a long retrain.
         self._training_executor = ThreadPoolExecutor(1 + MAX_ENDING_JOBS, "training")
         # By ensemble id, so that no job waits for the cancelled job of a slower ensemble.
         self._training_locks: dict[int, threading.Lock] = defaultdict(threading.Lock)
-        self._watchdog = JobWatchdog(self._id)
         self._compute_lock = threading.Lock()
         self._rewrite_executor = ThreadPoolExecutor(1, "rewrite")
         self._file_executor = ThreadPoolExecutor(_FILE_THREAD_COUNT, "files")
@@ -119,14 +123,16 @@ class Trainer:
 
     async def run_until_stopped(self, stop: asyncio.Event) -> None:
         """Run jobs until `stop` is set or a thread is stuck. The leader reassigns the jobs that are then abandoned."""
+        self._stop = stop
         try:
             async with asyncio.TaskGroup() as tasks:
                 polling = tasks.create_task(self._poll_assignments(tasks))
-                monitoring = tasks.create_task(self._watchdog.stop_on_stuck_thread(stop))
                 await stop.wait()
-                for task in (polling, monitoring, *self._attempts.values()):
+                for task in (polling, *self._checks.values(), *self._attempts.values()):
                     task.cancel()
         finally:
+            for runner in self._runners.values():
+                runner.close()
             for executor in (self._training_executor, self._rewrite_executor, self._file_executor):
                 executor.shutdown(wait=False, cancel_futures=True)
 
@@ -134,8 +140,7 @@ class Trainer:
         should_offer = True
         while True:
             offers = tuple(self._offers.values()) if should_offer else None
-            poll_delays = self._watchdog.measure_poll_delays()
-            request = PollJobs(self._id, self._settings.node.name, list(self._attempts), offers, poll_delays)
+            request = PollJobs(self._id, self._settings.node.name, list(self._attempts), offers)
             try:
                 assignment = await self._leader.call(request)
             except UnavailableError as error:
@@ -160,6 +165,24 @@ class Trainer:
             else:
                 attempt = self._run_attempt(job)
             self._attempts[job.attempt_id] = tasks.create_task(attempt)
+        if not assignment.requests_offers:
+            self._update_plug_ins(assignment, tasks)
+
+    def _update_plug_ins(self, assignment: JobAssignment, tasks: asyncio.TaskGroup) -> None:
+        for ensemble_id in self._runners.keys() - assignment.plug_in_ensemble_ids:
+            self._runners.pop(ensemble_id).close()
+        if DEFAULT_ENSEMBLE_ID in assignment.plug_in_ensemble_ids:
+            self._get_runner(self._default_ensemble)  # Its first job need not wait for the start.
+        ensemble = assignment.unchecked_ensemble
+        for ensemble_id in self._checks.keys() - {ensemble.id if ensemble else None}:
+            self._checks.pop(ensemble_id).cancel()
+        if ensemble and (ensemble.id not in self._checks or self._checks[ensemble.id].done()):
+            self._checks[ensemble.id] = tasks.create_task(check_plug_in(ensemble, self._identity, self._leader))
+
+    def _get_runner(self, ensemble: EnsembleDefinition) -> PlugInRunner:
+        if ensemble.id not in self._runners:
+            self._runners[ensemble.id] = PlugInRunner(ensemble, self._identity, self._leader)
+        return self._runners[ensemble.id]
 
     async def _run_attempt(self, job: Job) -> Request[None]:
         try:
@@ -168,8 +191,7 @@ class Trainer:
                 if job.kind == "train" and isinstance(report, FinishShardJob):
                     self._offers[job.attempt_id] = OfferedJob(job, report)
         except Exception as error:
-            # The message of a foreign exception, from a plug-in model for example, may quote a record.
-            message = str(error) if isinstance(error, ExpungeError) else f"{type(error).__name__} in the {job.kind} job"
+            message = _describe_error(error, job)
             stack = "".join(traceback.format_tb(error.__traceback__))
             # A restart of a peer or a change of leader ends jobs, and the leader then assigns them again.
             level = logging.WARNING if isinstance(error, AttemptClosedError | UnavailableError) else logging.ERROR
@@ -198,12 +220,10 @@ class Trainer:
         loop = asyncio.get_running_loop()
         ensemble = job.ensemble or self._default_ensemble
 
-        @functools.cache
-        def load_model() -> Model:
-            return self._models.get(ensemble.id) or self._load_model(ensemble)
-
-        if ensemble.id not in self._models:
-            await asyncio.to_thread(_import_plug_in if is_plug_in(ensemble) else self._load_model, ensemble)
+        has_state = job.kind in ("train", "audit")
+        calls_plug_in = has_state and is_plug_in(ensemble.specification)
+        if has_state and not calls_plug_in and ensemble.id not in self._models:
+            await asyncio.to_thread(self._load_built_in_model, ensemble)
         # A second job means a backlog, during which the other trainers occupy the cores too.
         is_inline = len(self._attempts) > 1 or job.is_pipelined
         io_class = _select_io_class(job, ensemble)
@@ -228,11 +248,17 @@ class Trainer:
             # If this call fails, the report frees the slot.
             objects.start_operation(self._leader.call(AnnounceJobEnd(job.attempt_id), _COMMIT_TIMEOUT_SECONDS))
 
+        cancellation = threading.Event()
+        plug_in_job = PlugInJob(self._get_runner(ensemble), ensemble, objects, cancellation) if calls_plug_in else None
+
+        def open_local_state() -> contextlib.AbstractContextManager[TrainingState]:
+            return contextlib.nullcontext(LocalTrainingState(ensemble.specification, self._models[ensemble.id]))
+
         head, is_audit = job.snapshot.ledger_head, job.kind == "audit"
         context = JobContext(
             job=job,
             specification=ensemble.specification,
-            load_model=load_model,
+            open_state=plug_in_job.open_state if plug_in_job else open_local_state,
             objects=objects,
             tombstones=await self._follower.load_index(LedgerHead() if is_audit else head),
             audit_tombstones=await self._audit_ledger.load_tombstones(head) if is_audit else AuditTombstones(),
@@ -241,57 +267,46 @@ class Trainer:
             # Pipelined jobs exclude each other by the compute lock, and a second shared lock could deadlock with it.
             training_lock=threading.Lock() if job.is_pipelined else self._training_locks[ensemble.id],
             batch_indexes=self._batch_indexes,
-            cancellation=threading.Event(),
+            cancellation=cancellation,
             min_slice_seconds=self._settings.config.training.min_slice_seconds,
         )
 
-        conflicting_threads = self._watchdog.list_conflicting_threads(ensemble, job)
-
         def run_in_thread() -> Request[None]:
-            while futures.wait(conflicting_threads, _RETRY_SECONDS).not_done:
-                context.check_cancellation()
-            if calls_plug_in(ensemble, job):
-                self._watchdog.write_heartbeat(ensemble.id)
-                self._warm_up_plug_in(ensemble)
-            with objects.hold_compute_lock(self._compute_lock) if job.is_pipelined else contextlib.nullcontext():
+            # A job that waits for a plug-in must not hold the compute lock, which other ensembles need.
+            is_exclusive = job.is_pipelined and not calls_plug_in
+            with objects.hold_compute_lock(self._compute_lock) if is_exclusive else contextlib.nullcontext():
                 return run_job(context)
 
         executor = self._rewrite_executor if job.kind == "rewrite" else self._training_executor
-        future = executor.submit(run_in_thread)
-        self._watchdog.add_thread(future, ensemble, context)
+        future, report = executor.submit(run_in_thread), None
         try:
-            return await asyncio.wrap_future(future)
+            report = await asyncio.wrap_future(future)
+            return report
+        except UnusableModelError as error:
+            # InvariantError ends a worker. A node's trainer would be restarted, and has other ensembles' jobs.
+            error_type = InvariantError if is_worker_name(self._settings.node.name) else UnusableModelError
+            raise error_type(f"on {self._settings.node.name}, {error}") from error
         finally:
-            context.cancellation.set()
+            cancellation.set()
             objects.cancel_operations()
+            if plug_in_job and report is None:
+                plug_in_job.abort()
+            if not future.done():
+                loop.call_later(CANCELLATION_TIMEOUT_SECONDS, self._stop_if_running, future, job.attempt_id)
 
-    def _warm_up_plug_in(self, ensemble: EnsembleDefinition) -> None:
-        """The warm-up trains another instance of the plug-in, so it must not overlap any job of `ensemble`."""
-        with self._warm_up_lock:
-            if ensemble.id in self._uncompiled_ids or ensemble.id not in self._models:
-                with self._watchdog.protect_warm_up(ensemble.id):
-                    self._load_model(ensemble)
-                    compile_kernels(ensemble.specification)
-                self._uncompiled_ids.discard(ensemble.id)
+    def _stop_if_running(self, future: Future[Request[None]], attempt_id: int) -> None:
+        if not future.done():
+            message = "restarting, because attempt %d still runs %g s after its cancellation"
+            logger.warning(message, attempt_id, CANCELLATION_TIMEOUT_SECONDS)
+            self._stop.set()
 
-    def _load_model(self, ensemble: EnsembleDefinition) -> Model:
+    def _load_built_in_model(self, ensemble: EnsembleDefinition) -> None:
         """The kernels are compiled first, because the leader takes a job's duration as the cost of a retrain."""
         with self._model_lock:
             if ensemble.id not in self._models:
-                try:
-                    model = load_ensemble_model(ensemble, create_identity(self._settings))
-                except InvalidInputError as error:
-                    # InvariantError ends a worker. A node's trainer would be restarted, and has other ensembles' jobs.
-                    error_type = InvariantError if is_worker_name(self._settings.node.name) else InvalidInputError
-                    raise error_type(f"on {self._settings.node.name}, {error}") from error
-                if is_plug_in(ensemble):  # Its warm-up must not run beside another plug-in.
-                    self._uncompiled_ids.add(ensemble.id)
-                else:
-                    compile_kernels(ensemble.specification)
-                if len(self._models) > MAX_ENSEMBLE_COUNT:
-                    del self._models[next(key for key in self._models if key != DEFAULT_ENSEMBLE_ID)]
+                model = load_ensemble_model(ensemble, self._identity)
+                compile_kernels(ensemble.specification)
                 self._models[ensemble.id] = model
-            return self._models[ensemble.id]
 
     async def _repeat_report(self, attempt: asyncio.Task[Request[None]]) -> Request[None]:
         """The first report may have reached the old leader, or the new one before it adopted the attempt."""
@@ -311,7 +326,7 @@ class Trainer:
 
 
 async def run_trainer(settings: ProcessSettings, stop: asyncio.Event) -> None:
-    await asyncio.to_thread(compile_kernels, select_preloaded_specification(create_identity(settings)))
+    await asyncio.to_thread(compile_kernels, select_built_in_specification(settings.config.get_specification()))
     cluster = settings.config.cluster
     pool = RpcPool(settings.secrets.internal_token, cluster.tls)
     object_store = open_object_store(settings, pool)

@@ -33,7 +33,8 @@ from expunge.transport.rpc import Handler, RpcPool
 LEADER_REQUEST_TYPES: tuple[type[Request[Any]], ...] = (
     protocol.GetLedgerHead,
     protocol.PollJobs,
-    protocol.ReportBlockedTrainer,
+    protocol.PinModel,
+    protocol.ReportModelCheck,
     protocol.AnnounceJobEnd,
     protocol.CommitCheckpoints,
     protocol.FinishShardJob,

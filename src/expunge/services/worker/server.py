@@ -7,13 +7,12 @@ from expunge.config import ProcessSettings
 from expunge.data.tombstones.keys import RestrictedKey
 from expunge.data.tombstones.runs import TombstoneRun
 from expunge.errors import UnavailableError
-from expunge.protocol import GetLedgerHead, ReportBlockedTrainer
+from expunge.protocol import GetLedgerHead
 from expunge.services.authorization import TokenDigests
 from expunge.services.predictor.batcher import WaitLimits
 from expunge.services.predictor.server import Predictor, prepare_predictor_process
 from expunge.services.tombstone_follower import TombstoneFollower
 from expunge.services.trainer.audit_ledger import AuditLedger
-from expunge.services.trainer.heartbeats import HeartbeatMonitor
 from expunge.services.trainer.server import Trainer
 from expunge.services.worker.clients import (
     RelayClient,
@@ -43,13 +42,6 @@ class WorkerServices:
             tombstones = TombstoneFollower(RelayedLedger(relay), self._key, None)
             await tombstones.load_index(await RelayedLeader(relay).call(GetLedgerHead(), timeout_seconds))
             self._tombstone_runs = tombstones.runs
-
-    async def restart_blocked_trainers(
-        self, settings: ProcessSettings, monitor: HeartbeatMonitor, reports: dict[int, ReportBlockedTrainer]
-    ) -> None:
-        relay = self._create_relay_client(settings)
-        async with relay.pool:
-            await monitor.restart_blocked_trainers(RelayedLeader(relay), reports)
 
     async def run_trainer(self, settings: ProcessSettings, stop: asyncio.Event) -> None:
         relay = self._create_relay_client(settings)

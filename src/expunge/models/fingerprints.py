@@ -1,0 +1,140 @@
+"""Identifies what a plug-in has loaded: the digests of the files that it declares, and its results on fixed inputs.
+
+Ensembles store the results (`pins.py`), so the probe inputs and the probe weights must never change.
+"""
+
+import hashlib
+import mmap
+import os
+from collections.abc import Mapping
+from pathlib import Path
+
+import numpy as np
+from blake3 import blake3
+
+from expunge.catalog import ModelFingerprint, PinRole
+from expunge.config import TrainingSpecification
+from expunge.errors import InvalidInputError
+from expunge.models.base import Array, Inputs, Model, Weights, pack_texts
+from expunge.models.registry import describe_environment
+from expunge.models.weights import compute_weights_digest, decode_weights, list_encoded_parts
+
+_PROBE_TEXTS = (
+    "text",
+    "Hello, are we still on for lunch at 12:30?",
+    "FREE money!!! Claim your $1,000 prize at a.example/win",
+    "привет, Straße, 免费 😀",
+)
+
+
+class ModelProbe:
+    """Scores the probe inputs with synthetic weights, which have only the layout of the model's.
+
+    Initial weights are often zero, and would hide a frozen encoder behind them. Trained ones would need a predictor to
+    train. One set is signed, which keeps sums from saturating, and one is positive, as counts and variances must be.
+    """
+
+    def __init__(self, specification: TrainingSpecification, model: Model) -> None:
+        self._model = model
+        self._feature_count = specification.ensemble.feature_count
+        template = model.export_weights(model.create_state())
+        self._weight_sets = [
+            _copy_aligned({name: _create_probe_array(name, array, is_signed) for name, array in template.items()})
+            for is_signed in (True, False)
+        ]
+
+    def compute_logits(self) -> bytes:
+        """A plug-in may refuse the synthetic weights. That result is NaN, and is compared like any other."""
+        logits = np.full((len(self._weight_sets), len(_PROBE_TEXTS)), np.nan, "<f8")
+        for index, weights in enumerate(self._weight_sets):
+            try:
+                with np.errstate(all="ignore"):
+                    logits[index] = self._model.compute_logits(weights, _create_probe_inputs(self._feature_count))
+            except Exception:
+                continue
+        logits[np.isnan(logits)] = np.nan  # NaN has many encodings.
+        return logits.tobytes()
+
+
+def compute_fingerprint(specification: TrainingSpecification, model: Model, role: PinRole) -> ModelFingerprint:
+    """A result that two runs do not reproduce is left empty. The conformance checks report such a model."""
+    logits = {ModelProbe(specification, model).compute_logits() for _ in range(2)}
+    digests = {_compute_state_digest(specification, model) for _ in range(2)} if role == "training" else set()
+    return ModelFingerprint(
+        describe_environment(model),
+        compute_file_digests(model),
+        logits.pop() if len(logits) == 1 else b"",
+        digests.pop() if len(digests) == 1 else b"",
+    )
+
+
+def compute_file_digests(model: Model) -> tuple[tuple[str, bytes], ...]:
+    return tuple((name, _compute_path_digest(path)) for name, path in get_model_paths(model).items())
+
+
+def get_model_paths(model: Model) -> dict[str, Path]:
+    """Return the optional attribute `model_files`, ordered by name. Raises InvalidInputError if it is not valid."""
+    files = getattr(model, "model_files", {})
+    if not isinstance(files, Mapping) or not all(
+        isinstance(name, str) and isinstance(path, str | os.PathLike) for name, path in files.items()
+    ):
+        raise InvalidInputError('model_files must map names to paths, as in {"base": "/models/base"}')
+    paths = {str(name): Path(files[name]) for name in sorted(files)}
+    for name, path in paths.items():
+        if not list_files(path):
+            raise InvalidInputError(f"model_files[{name!r}] is {str(path)!r}, where there is no file")
+    return paths
+
+
+def list_files(path: Path) -> list[Path]:
+    """Return `path`, or the files below it. Hidden entries and bytecode are left out, since tools keep caches there."""
+    if not path.is_dir():
+        return [path] if path.is_file() else []
+    entries = (entry for entry in path.iterdir() if not entry.name.startswith(".") and entry.name != "__pycache__")
+    return [file_path for entry in sorted(entries) for file_path in list_files(entry)]
+
+
+def _compute_path_digest(path: Path) -> bytes:
+    """The digest of a file is that of `sha256sum`. That of a directory covers the relative paths of its files too."""
+    if not path.is_dir():
+        with path.open("rb") as file:
+            return hashlib.file_digest(file, "sha256").digest()
+    entries = (os.fsencode(item.relative_to(path)) + b"\0" + _compute_path_digest(item) for item in list_files(path))
+    return hashlib.sha256(b"".join(entries)).digest()
+
+
+def _compute_state_digest(specification: TrainingSpecification, model: Model) -> bytes:
+    """A plug-in may refuse the probe inputs. The state that it leaves is compared like any other."""
+    state, labels = model.create_state(), np.arange(len(_PROBE_TEXTS), dtype=np.int8) % 2
+    try:
+        model.train_slice(state, _create_probe_inputs(specification.ensemble.feature_count), labels)
+    except Exception:
+        return blake3(compute_weights_digest(state)).digest()
+    return compute_weights_digest(state)
+
+
+def _create_probe_inputs(feature_count: int) -> Inputs:
+    if not feature_count:
+        return pack_texts(_PROBE_TEXTS)
+    features = _create_probe_array("features", np.zeros((len(_PROBE_TEXTS), feature_count), np.float32), True)
+    return _copy_aligned({"features": 8 * features}, is_writable=True)["features"]
+
+
+def _create_probe_array(name: str, template: Array, is_signed: bool) -> Array:
+    """Floats are multiples of 1/64, so a model that rounds to fixed point keeps its exact sums.
+
+    An integer may be an index or a size, so it changes only from 0 to 1.
+    """
+    noise = np.frombuffer(blake3(name.encode()).digest(template.size), np.int8).reshape(template.shape)
+    if template.dtype.kind != "f":
+        return np.where(template == 0, noise & 1, template).astype(template.dtype)
+    return np.asarray(((noise >> 5) | 1 if is_signed else (noise & 3) + 1).astype(template.dtype) / 64, template.dtype)
+
+
+def _copy_aligned(arrays: Weights, is_writable: bool = False) -> Weights:
+    """BLAS rounds by the alignment of its arguments, which the allocator would vary between processes."""
+    parts = list_encoded_parts(arrays)
+    memory = mmap.mmap(-1, sum(map(len, parts)), mmap.MAP_PRIVATE)
+    for part in parts:
+        memory.write(part)
+    return decode_weights(memoryview(memory) if is_writable else memoryview(memory).toreadonly())

@@ -1,0 +1,135 @@
+"""The program of a plug-in's process. It answers one request at a time on the socket that is its standard input.
+
+A request is `[name, *arguments]`. A reply is `[failure, result]`, where `failure` is None or a `Failure`. The first
+request loads the plug-in. Most others are the methods of `TrainingState`, on a state that `close_state` resets.
+"""
+
+import math
+import os
+import socket
+import traceback
+from collections.abc import Sequence
+from typing import Any, NoReturn
+
+import msgspec
+from setproctitle import setproctitle
+
+from expunge.config import TrainingSpecification
+from expunge.errors import ExpungeError, InvalidInputError
+from expunge.models.base import Texts
+from expunge.models.conformance import find_plug_in_error
+from expunge.models.fingerprints import (
+    ModelProbe,
+    compute_file_digests,
+    compute_fingerprint,
+    get_model_paths,
+    list_files,
+)
+from expunge.models.registry import load_model
+from expunge.models.weights import Buffer, decode_weights
+from expunge.services.plug_ins.channel import Channel, SharedBuffers
+from expunge.services.plug_ins.process import Failure
+from expunge.training.training_state import LocalTrainingState
+
+Reply = tuple[object, Sequence[Buffer]]
+
+
+class LoadedPlugIn:
+    def __init__(self, specification: TrainingSpecification, buffers: SharedBuffers) -> None:
+        self._specification = specification
+        self._buffers = buffers
+        self.model = load_model(specification)
+        self._file_statuses = self._read_file_statuses()
+        # This also warms the plug-in up, so that no job's duration includes a compilation.
+        self.fingerprint = compute_fingerprint(specification, self.model, "training")
+        self._probe = ModelProbe(specification, self.model)
+        self._state = self._create_state()
+
+    def answer_request(self, request: list[Any], payload: memoryview) -> Reply:
+        state = self._state
+        match request:
+            case ["apply_checkpoint", is_full]:
+                state.apply_checkpoint(payload, is_full)
+            case ["start_checkpoints"]:
+                return state.start_checkpoints(), []
+            case ["train_records"]:
+                arrays = decode_weights(payload)
+                inputs = arrays["features"] if "features" in arrays else Texts(arrays["data"], arrays["offsets"])
+                state.train_records(inputs, arrays["labels"])
+            case ["encode_checkpoint", max_size_ratio, earlier_delta_bytes]:
+                checkpoint = state.encode_checkpoint(max_size_ratio, earlier_delta_bytes)
+                return checkpoint.is_full, checkpoint.parts
+            case ["export_model"]:
+                parts, *fields = state.export_model()
+                return fields, parts
+            case ["compute_weights_digest"]:
+                return state.compute_weights_digest(), []
+            case ["find_model_error"]:
+                return state.find_model_error(payload), []
+            case ["has_changed"]:
+                return self._has_changed(), []
+            case ["close_state"]:
+                self._state = self._create_state()
+                self._buffers.erase_contents()  # The plug-in may have kept its inputs.
+            case ["check_model"]:
+                return find_plug_in_error(self._specification, math.inf), []
+            case _:
+                raise InvalidInputError(f"unknown request {request[0]!r}")
+        return None, []
+
+    def _create_state(self) -> LocalTrainingState:
+        return LocalTrainingState(self._specification, self.model, self.fingerprint.environment)
+
+    def _has_changed(self) -> bool:
+        """A plug-in may map its files, or read them in each call."""
+        has_other_logits = self.fingerprint.probe_logits not in (b"", self._probe.compute_logits())
+        if has_other_logits or (statuses := self._read_file_statuses()) == self._file_statuses:
+            return has_other_logits
+        self._file_statuses = statuses
+        return compute_file_digests(self.model) != self.fingerprint.file_digests
+
+    def _read_file_statuses(self) -> list[tuple[int, int]]:
+        statuses = (file.stat() for path in get_model_paths(self.model).values() for file in list_files(path))
+        return [(status.st_ino, status.st_ctime_ns) for status in statuses]
+
+
+def _describe_failure(error: BaseException) -> Failure:
+    # The message of a plug-in's own exception may quote a record.
+    message = str(error) if isinstance(error, ExpungeError) else None
+    return Failure(type(error).__name__, message, "".join(traceback.format_tb(error.__traceback__)))
+
+
+def _serve_requests(channel: Channel) -> None:
+    buffers, plug_in = SharedBuffers(), None
+    while True:
+        request, payload = channel.receive_message(buffers)
+        reply: Reply = None, []
+        failure = None
+        try:
+            if plug_in is None:
+                plug_in = LoadedPlugIn(msgspec.json.decode(payload, type=TrainingSpecification), buffers)
+                reply = [plug_in.model.version, plug_in.fingerprint], []
+            else:
+                reply = plug_in.answer_request(request, payload)
+        except BaseException as error:
+            failure = _describe_failure(error)
+        # The parent owns the payload of a reply, which may still be in a write after `close_state`.
+        channel.send_message([failure, reply[0]], reply[1], SharedBuffers())
+        del payload, reply
+
+
+def _run_child() -> NoReturn:
+    setproctitle("expunge plug-in")
+    connection = socket.socket(fileno=os.dup(0))
+    os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
+    try:
+        _serve_requests(Channel(connection))
+    except ConnectionError:
+        pass
+    except BaseException:
+        traceback.print_exc()
+    os._exit(1)  # A normal exit would wait for the plug-in's threads.
+
+
+if __name__ == "__main__":
+    _run_child()

@@ -1,0 +1,286 @@
+"""A trainer and the real processes of its plug-ins, against a scripted leader."""
+
+import asyncio
+import contextlib
+import functools
+import gc
+import os
+import sys
+import threading
+
+import numpy as np
+import psutil
+import pytest
+from msgspec.structs import replace
+
+from expunge.catalog import EnsembleDefinition
+from expunge.config import ModelConfig
+from expunge.models.logistic import LogisticModel
+from expunge.protocol import MAX_ENDING_JOBS, FailJob, FinishShardJob
+from expunge.services.trainer import plug_in_runner, server
+from expunge.training.jobs import run_job
+from faults.memory_search import read_shared_buffers
+from tests.services.test_trainer import RECORDS, run_trainer
+from tests.support.in_memory_shard import ONE_SHARD, InMemoryShard, compute_expected_digest, create_record
+from tests.support.model_plugins import ByteModel
+from tests.support.waiting import WAIT_SECONDS, wait_until_async
+
+wait_until = functools.partial(wait_until_async, timeout_seconds=WAIT_SECONDS)
+
+HOSTILE_MODULE = "tests.support.hostile_plug_in"
+HOSTILE = replace(ONE_SHARD, model=ModelConfig(f"{HOSTILE_MODULE}:HostileModel"))
+PLUG_IN = replace(ONE_SHARD, model=ModelConfig("tests.support.model_plugins:ByteModel"))
+START_STEPS = ("import", "constructor", "warm_up")
+JOB_STEPS = ("slice", "export")
+
+
+class FaultDirectory:
+    """Controls `hostile_plug_in`."""
+
+    def __init__(self, path):
+        self._path = path
+        (path / "steps").touch()
+
+    def start_fault(self, step, action):
+        (self._path / "fault").write_text(f"{step} {action}")
+
+    def end_fault(self):
+        (self._path / "fault").unlink(missing_ok=True)
+
+    def list_pids(self, step):
+        lines = (self._path / "steps").read_text().splitlines()
+        return [int(line.split()[1]) for line in lines if line.startswith(f"{step} ")]
+
+
+@pytest.fixture
+def faults(tmp_path, monkeypatch):
+    monkeypatch.setenv("HOSTILE_PLUG_IN_DIRECTORY", str(tmp_path))
+    yield (directory := FaultDirectory(tmp_path))
+    directory.end_fault()
+    assert HOSTILE_MODULE not in sys.modules
+
+
+def create_job(cluster, ensemble_id, specification, kind="train", **fields):
+    ensemble = cluster.ensembles.setdefault(ensemble_id, EnsembleDefinition(ensemble_id, "next", specification))
+    return replace(cluster.shard.create_job(kind), ensemble=ensemble, **fields)
+
+
+def is_running(pid):
+    with contextlib.suppress(psutil.NoSuchProcess):
+        return psutil.Process(pid).status() != psutil.STATUS_ZOMBIE
+    return False
+
+
+async def check_other_ensembles_train(cluster, *kept_jobs, is_pipelined=False):
+    for ensemble_id, specification in ((0, ONE_SHARD), (2, PLUG_IN)):
+        await cluster.assign_jobs(
+            *kept_jobs, create_job(cluster, ensemble_id, specification, is_pipelined=is_pipelined)
+        )
+        assert (await cluster.reports.get()).model.weights_digest == compute_expected_digest(RECORDS, specification)
+
+
+@pytest.mark.parametrize("action", ["hang", "hold_gil"])
+@pytest.mark.parametrize("step", START_STEPS)
+async def test_other_ensembles_train_while_a_start_hangs_and_that_start_outlasts_its_cancelled_jobs(
+    faults, step, action
+):
+    faults.start_fault(step, action)
+    async with run_trainer() as cluster:
+        for _ in range(1 + MAX_ENDING_JOBS):
+            await cluster.assign_jobs(create_job(cluster, 1, HOSTILE))
+            await wait_until(lambda: faults.list_pids("hang"))
+        await check_other_ensembles_train(cluster)
+        faults.end_fault()
+        await cluster.assign_jobs(create_job(cluster, 1, HOSTILE))
+        assert isinstance(await cluster.reports.get(), FinishShardJob)
+        assert len(faults.list_pids("import")) == 1
+
+
+@pytest.mark.parametrize(("action", "is_pipelined"), [("hang", False), ("hold_gil", False), ("hold_gil", True)])
+@pytest.mark.parametrize("step", JOB_STEPS)
+async def test_other_ensembles_train_beside_a_hung_job_and_its_cancellation_kills_it(
+    faults, step, action, is_pipelined
+):
+    faults.start_fault(step, action)
+    async with run_trainer() as cluster:
+        await cluster.assign_jobs(job := create_job(cluster, 1, HOSTILE, is_pipelined=is_pipelined))
+        await wait_until(lambda: faults.list_pids("hang"))
+        await check_other_ensembles_train(cluster, job, is_pipelined=is_pipelined)
+        await cluster.assign_jobs(job, rewrite := create_job(cluster, 1, HOSTILE, "rewrite"))
+        assert (await cluster.reports.get()).attempt_id == rewrite.attempt_id
+        pids = [faults.list_pids("import")[0], faults.list_pids("hang")[0]]
+        assert all(map(is_running, pids))
+
+        await cluster.assign_jobs(job := create_job(cluster, 1, HOSTILE))
+        await wait_until(lambda: not any(map(is_running, pids)))
+        faults.end_fault()
+        report = await cluster.reports.get()
+        assert (report.attempt_id, report.model.weights_digest) == (
+            job.attempt_id,
+            compute_expected_digest(RECORDS, PLUG_IN),
+        )
+
+
+@pytest.mark.parametrize(
+    ("action", "expected_text"), [("crash", "ended with status -11"), ("exit", "raised SystemExit")]
+)
+@pytest.mark.parametrize("step", ["import", "slice"])
+async def test_crash_fails_only_its_own_job(faults, monkeypatch, step, action, expected_text):
+    monkeypatch.setattr(plug_in_runner, "START_RETRY_SECONDS", 0)
+    faults.start_fault(step, action)
+    async with run_trainer() as cluster:
+        await cluster.assign_jobs(create_job(cluster, 1, HOSTILE))
+        assert f"{expected_text} in the train job" in (await cluster.reports.get()).message
+        await check_other_ensembles_train(cluster)
+        faults.end_fault()
+        await cluster.assign_jobs(create_job(cluster, 1, HOSTILE))
+        assert isinstance(await cluster.reports.get(), FinishShardJob)
+
+
+async def test_start_that_exceeds_its_timeout_is_killed_and_repeated_with_more_time(faults, monkeypatch):
+    monkeypatch.setattr(plug_in_runner, "START_RETRY_SECONDS", 0)
+    monkeypatch.setattr(plug_in_runner, "START_TIMEOUT_SECONDS", 0.01)
+    async with run_trainer() as cluster:
+        messages = []
+        while True:
+            await cluster.assign_jobs(create_job(cluster, 1, HOSTILE))
+            if not isinstance(report := await cluster.reports.get(), FailJob):
+                break
+            messages.append(report.message)
+        assert messages[:2] == [f"the plug-in did not load within {item} s in the train job" for item in (0.01, 0.02)]
+
+
+async def test_process_ends_with_its_ensemble_and_with_the_trainer(faults):
+    faults.start_fault("constructor", "hold_gil")
+    async with run_trainer() as cluster:
+        await cluster.assign_jobs(create_job(cluster, 1, HOSTILE))
+        await wait_until(lambda: faults.list_pids("hang"))
+        del cluster.ensembles[1]
+        await cluster.assign_jobs(create_job(cluster, 2, HOSTILE))
+        await wait_until(lambda: [*map(is_running, faults.list_pids("import"))] == [False, True])
+    await wait_until(lambda: not any(map(is_running, faults.list_pids("import") + faults.list_pids("hang"))))
+
+
+async def test_first_pipelined_jobs_of_a_plug_in_wait_for_one_warm_up(faults, tmp_path):
+    async with run_trainer() as cluster:
+        jobs = [create_job(cluster, 1, HOSTILE, is_pipelined=True) for _ in range(2)]
+        await cluster.assign_jobs(*jobs)
+        assert [type(await cluster.reports.get()) for _ in jobs] == [FinishShardJob] * 2
+    steps = [line.split()[0] for line in (tmp_path / "steps").read_text().splitlines()]
+    assert steps == ["import", "constructor", "warm_up", "warm_up", *["slice", "slice", "slice", "export"] * 2]
+
+
+@contextlib.asynccontextmanager
+async def block_built_in_job(cluster, monkeypatch):
+    """Block the thread of a job of ensemble 1, as a stalled disk does."""
+    has_started, may_return = threading.Event(), threading.Event()
+
+    def run_blocking_job(context):
+        if has_started.is_set():
+            return run_job(context)
+        with context.hold_training_lock():
+            has_started.set()
+            may_return.wait()
+        return FailJob(context.job.attempt_id, "unblocked")
+
+    monkeypatch.setattr(server, "run_job", run_blocking_job)
+    try:
+        await cluster.assign_jobs(create_job(cluster, 1, ONE_SHARD))
+        await wait_until(has_started.is_set)
+        yield
+    finally:
+        may_return.set()
+
+
+async def test_other_ensembles_train_beside_the_cancelled_job_of_a_built_in_model(monkeypatch):
+    monkeypatch.setattr(server, "CANCELLATION_TIMEOUT_SECONDS", 3600)
+    async with run_trainer() as cluster, block_built_in_job(cluster, monkeypatch):
+        await check_other_ensembles_train(cluster)
+
+
+async def test_trainer_ends_only_if_a_stuck_job_is_cancelled(monkeypatch):
+    monkeypatch.setattr(server, "CANCELLATION_TIMEOUT_SECONDS", 0.25)
+    async with run_trainer() as cluster, block_built_in_job(cluster, monkeypatch):
+        await asyncio.sleep(1)
+        assert not cluster.trainer_task.done()
+        cluster.jobs = []
+        await wait_until(cluster.trainer_task.done)
+
+
+class LargeModel(ByteModel):
+    """Its checkpoints and its model pass through shared memory. It keeps its inputs, which the contract forbids."""
+
+    def __init__(self, specification):
+        self.kept_inputs = []
+
+    def create_state(self):
+        return super().create_state() | {"history": np.zeros(100_000)}
+
+    def train_slice(self, state, inputs, labels):
+        self.kept_inputs.append(inputs)
+        super().train_slice(state, inputs, labels)
+        state["history"] += state["weights"].sum() + np.arange(100_000)
+
+    def export_weights(self, state):
+        return {name: state[name].copy() for name in ("weights", "history")}
+
+
+class IncrementalModel(LogisticModel):
+    pass
+
+
+LONG_RECORDS = [create_record(f"u{index}", index % 3) | {"text": f"canary {index} " * 900} for index in range(120)]
+
+
+@pytest.mark.parametrize("class_name", ["LargeModel", "IncrementalModel"])
+async def test_plug_in_process_writes_the_bytes_that_a_local_job_writes(class_name):
+    specification = replace(ONE_SHARD, model=ModelConfig(f"{__name__}:{class_name}"))
+    async with run_trainer() as cluster:
+        shard, expected_shard = cluster.shard, _ = InMemoryShard(specification), InMemoryShard(specification)
+        for item in (shard, expected_shard):
+            item.ingest(LONG_RECORDS)
+        for erased_ids, expected_slice_count in (([], 3), (["u2"], 1), (["u1"], 2)):
+            for item in (shard, expected_shard) if erased_ids else ():
+                item.erase(**{erased_ids[0]: erased_ids})
+            await cluster.assign_jobs(create_job(cluster, 1, specification))
+            report, expected = await cluster.reports.get(), expected_shard.train()
+            shard.manifest, shard.model, shard.batches = report.manifest, report.model, []
+            assert (report.model, report.trained_slice_count) == (expected.model, expected_slice_count)
+        await cluster.assign_jobs(create_job(cluster, 1, specification, "audit"))
+        assert (await cluster.reports.get()).outcome.computed_digest == expected.model.weights_digest
+
+
+def list_shared_buffers():
+    """Return those of this process and of its descendants that are not all zeros."""
+    pids = [os.getpid(), *(child.pid for child in psutil.Process().children(recursive=True))]
+    return [data for pid in filter(is_running, pids) for data in read_shared_buffers(pid) if data.strip(b"\0")]
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="the search reads /proc")
+@pytest.mark.parametrize("is_cancelled", [False, True])
+async def test_no_shared_buffer_outlasts_its_job(request, is_cancelled):
+    specification = replace(ONE_SHARD, model=ModelConfig(f"{__name__}:LargeModel"))
+    gc.disable()  # A purge does not wait for a collection.
+    request.addfinalizer(gc.enable)
+    async with run_trainer() as cluster:
+        cluster.shard = InMemoryShard(specification)
+        cluster.shard.ingest(LONG_RECORDS)
+        may_write, put, written_models = asyncio.Event(), cluster.put, []
+
+        async def put_later(key, data, **options):
+            if "model" in key:
+                written_models.append(data)
+                await may_write.wait()
+            return await put(key, bytes(data), **options)
+
+        cluster.put = put_later
+        await cluster.assign_jobs(create_job(cluster, 1, specification))
+        await wait_until(lambda: written_models)
+        assert list_shared_buffers() == [bytes(written_models[0])]
+        if is_cancelled:  # `written_models` stands for a traceback that still refers to the buffer.
+            await cluster.assign_jobs()
+        else:
+            written_models.clear()
+            may_write.set()
+            assert isinstance(await cluster.reports.get(), FinishShardJob)
+        assert list_shared_buffers() == []
