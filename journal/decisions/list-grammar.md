@@ -38,8 +38,12 @@ an innocent row. It now reports unusual lines first, and otherwise says that the
 
 `Urgent: 28` and `Week: 28` above long ids have one structure. The old tests refused the first if user 28 exists, and accepted the second by a list of
 words. Without a lookup, a listed user would be skipped silently. So every fragment of a title is previewed, and a title that names a user
-needs the count. The cost falls on clusters with small sequential ids, where `Requests of week 12` now needs `--count`. Dates, and years above long ids, are
-exempt. The lookup never selects a reading. If the records cannot be read, the list needs its count, where it used to be erased with an error afterwards.
+needs the count. The cost falls on clusters with small sequential ids, where `Requests of week 12` now needs `--count`. Full dates are
+exempt. Years were too, until an independent test skipped the stored user of `2026,gdpr` above long ids. The lookup never selects a reading. If the records cannot be read, the list needs its count, where it used to be erased with an error afterwards.
+
+That test, of 112 new lists, also showed that the first version trusted the count too far. `48213907 gdpr` or `bo@x.orgemail` is one line and one
+request, so the true count accepted it, and the user was missed with exit status 0. An irregular id that names no user, although a part of it does, is now refused
+whatever the count. Refusing every irregular id without records was rejected, since lists of mixed forms have many.
 
 The command also used to guess the cluster's id type by trial. It now asks `POST /v1/id-checks`, so an id that fails `user_id_pattern` in a later
 part of a long list is refused before the first part is erased.
@@ -47,6 +51,8 @@ part of a long list is refused before the first part is erased.
 ## What no program can decide
 
 - A row whose id and another cell are swapped, if both have one form. The file is then byte for byte a valid list of other users.
+- A damaged id that still has the ids' form, such as `3.cy@x.net`, and a footer that has it, such as a contact address below addresses. An empty row does not mark
+  the end of a list, since lists have those between requests. The output counts the ids without a match.
 - Two mistakes that cancel in the count, such as a request in the title and a total at the end. The operator has been shown the first.
 - A title of one word that is meant as a request for a user without records. Nothing stored is missed; only later records are not suppressed.
 - A count that is copied from the command's own output confirms nothing. The manual says to take it from the list's source.

@@ -161,7 +161,7 @@ def test_list_of_one_form_needs_no_flag(erase_list, random):
     titles = random.sample([["Erasure requests, March 2026"], ["Exported:", "2026-03-31 18:00"]], random.randint(0, 2))
     rows = [*titles, names, *([request[name] for name in names] for request in requests)]
     note(repr(text := format_rows(random, rows, random.choice(",;\t|"))))
-    assert erase_list(text, SEQUENTIAL_IDS) == set(user_ids)
+    assert erase_list(text, SEQUENTIAL_IDS[:2000]) == set(user_ids)
 
 
 USER_NAME_FORMATS = ["{lower}", "{lower}{number}", "{name}{number}", "{name}", "{lower}_ng"]
@@ -496,6 +496,8 @@ def test_stored_user_anywhere_above_the_header_is_refused(
         ("Ann,\nuser_id,note\nGusBerg,\n", []),
         ("Urgent: Ann Lee\nuser_id\nCy Ng\n", ["Ann Lee"]),
         ("Urgent: 2026\nuser_id\n2811\n", ["2026"]),
+        ("2026,gdpr\nuser_id,note\n48211907,\n", ["2026"]),
+        ("请同时删除王伟\nuser_id\nu1\n", ["王伟"]),
         ("2026 by letter\nuser_id\n2811\n", ["2026"]),
         ("Requests of March 2026 and 28\nuser_id\n2811\n", ["28"]),
     ],
@@ -534,7 +536,7 @@ def test_unusual_id_above_the_header_is_refused(erase_list, text, stored_ids):
 @pytest.mark.parametrize("user_ids", [("48211907", "31177205"), ("u2811", "u7"), ("a@x.org", "b@x.org")])
 def test_title_needs_no_flag_unless_it_names_a_user(erase_list, title, user_ids):
     text = title + "\nuser_id,note\n{},\n{},\n".format(*user_ids)
-    assert erase_list(text, ["2026", *user_ids]) == erase_list(text, SEQUENTIAL_IDS, count=2) == set(user_ids)
+    assert erase_list(text, user_ids) == erase_list(text, SEQUENTIAL_IDS, count=2) == set(user_ids)
 
 
 @pytest.mark.parametrize(

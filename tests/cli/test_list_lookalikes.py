@@ -59,7 +59,7 @@ def test_stored_id_with_a_joined_lower_case_heading_is_refused(erase_lines):
     assert erase_lines(lines, ["bob@x.com"], user_id_column="email") == set()
 
 
-@pytest.mark.parametrize("stored_ids", [[], ["dav", "david"]])
+@pytest.mark.parametrize("stored_ids", [[], ["dav", "david"], ["david"]])
 def test_user_name_that_ends_like_a_lower_case_heading_is_erased(erase_lines, stored_ids):
     assert erase_lines(["id", "ann", "david"], stored_ids, user_id_column="id", count=2) == {"ann", "david"}
 
@@ -156,3 +156,16 @@ def test_address_with_a_joined_heading_is_refused(erase_lines, heading):
 def test_request_form_is_no_list(erase_lines):
     lines = ["Field,Value", "user_id,48211907", "ticket,31177205", "name,Ann Lee"]
     assert erase_lines(lines, ["48211907"]) == set()
+
+
+@pytest.mark.parametrize(
+    ("user_ids", "line"),
+    [
+        *((["a@x.org", "b@x.org", "c@x.org"], line) for line in ("{}email", "Bo <{}>", "<{}>", "{}.")),
+        *((["48213907", "48213955", "48213909"], line) for line in ("{} gdpr", "{}*", "{}.", "４８２１３９５５")),
+    ],
+)
+def test_count_does_not_excuse_a_line_that_hides_a_user(erase_lines, user_ids, line):
+    lines = ["email", user_ids[0], line.format(user_ids[1]), user_ids[2]]
+    assert erase_lines(lines, user_ids, user_id_column="email", count=3) == set()
+    assert erase_lines(lines, [*user_ids, lines[2]], user_id_column="email", count=3) == set(lines[1:])

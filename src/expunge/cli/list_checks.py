@@ -5,7 +5,7 @@ from collections.abc import Collection, Sequence
 from expunge.api import MAX_ERASURE_IDS
 from expunge.cli.user_lists import UserChunk, UserList
 from expunge.client.sync_client import Client
-from expunge.errors import UnavailableError
+from expunge.errors import InvalidInputError, UnavailableError
 
 COUNT_ADVICE = (
     "Check the list. Then give --count with the number of requests that the list's source states, or confirm at a"
@@ -37,6 +37,21 @@ def find_known_users(client: Client, texts: Collection[str]) -> set[str]:
             results = zip(user_ids, matches.matched_records, matches.is_already_erased, strict=True)
             known_ids.update(user_id for user_id, count, is_erased in results if count or is_erased)
     return known_ids
+
+
+def check_embedded_ids(client: Client, users: UserList) -> None:
+    """Refuse an irregular id that names no user although a part of it does. No count shows that it would be missed."""
+    try:
+        known_ids = find_known_users(client, set(users.embedded_ids).union(*users.embedded_ids.values()))
+    except UnavailableError:
+        return  # An erasure needs no readable record. Its counts show an id without a match.
+    for user_id, texts in users.embedded_ids.items():
+        if user_id not in known_ids and not known_ids.isdisjoint(texts):
+            raise InvalidInputError(
+                f"{users.locate_id(user_id).format_location()} has several fields or a stray character: it matches no"
+                " record, but a part of it does. Correct it, give --delimiter and --user-id-column for a table, or"
+                " --verbatim-ids if the whole text is an id"
+            )
 
 
 def find_skipped_user(client: Client, users: UserList) -> str | None:

@@ -15,6 +15,7 @@ from cyclopts import Parameter
 from expunge.api import MAX_ERASURE_IDS
 from expunge.data.records.ids import trim_id
 from expunge.errors import InvalidInputError
+from expunge.files.lists.ambiguity import find_embedded_ids
 from expunge.files.lists.listed_ids import UserIdEntry, check_listed_ids
 from expunge.files.lists.user_id_mapping import UserIdMapping
 
@@ -67,6 +68,12 @@ class UserList(NamedTuple):
     ambiguity: str | None
     # The texts above the requests of each file that could be ids.
     skipped_texts: dict[str, Source]
+    # See `find_embedded_ids`.
+    embedded_ids: dict[str, set[str]]
+
+    def locate_id(self, user_id: str) -> Source:
+        chunk = next(chunk for chunk in self.chunks if user_id in chunk.user_ids)
+        return chunk.sources[chunk.user_ids.index(user_id)]
 
     @property
     def id_count(self) -> int:
@@ -103,6 +110,7 @@ def read_user_list(arguments: Sequence[str], paths: Sequence[Path], options: Use
     ambiguity, request_count = None, len(arguments)
     for user_id, position in _read_arguments(arguments, options):
         sources.setdefault(user_id, Source("", position))
+    embedded_ids = find_embedded_ids(list(sources), lambda text: True) if sources else {}
     for path in paths:
         # The readers load Arrow, which an erasure of arguments does not need.
         from expunge.files.lists.user_ids import read_user_ids
@@ -117,6 +125,7 @@ def read_user_list(arguments: Sequence[str], paths: Sequence[Path], options: Use
             sources.setdefault(user_id, Source(file_name, line_number))
         skipped_texts |= {text: Source(file_name, line_number) for text, line_number in file.skipped_texts.items()}
         ambiguity = ambiguity or (file.ambiguity and f"{path}: {file.ambiguity}")
+        embedded_ids |= file.embedded_ids
         request_count += len(file.entries)
         counts = f"{len(file.entries):,} ids ({len(file.entries) - len(sources) + previous_count:,} repeated)"
         lines = f"lines {file.entries[0].line_number} to {file.entries[-1].line_number}"
@@ -138,4 +147,8 @@ def read_user_list(arguments: Sequence[str], paths: Sequence[Path], options: Use
         )
         for start in range(0, len(user_ids), MAX_ERASURE_IDS)
     ]
-    return UserList(chunks, ambiguity, {text: item for text, item in skipped_texts.items() if text not in sources})
+    skipped_texts = {text: source for text, source in skipped_texts.items() if text not in sources}
+    embedded_ids = (
+        {} if options.verbatim_ids else {key: texts.difference(sources) for key, texts in embedded_ids.items()}
+    )
+    return UserList(chunks, ambiguity, skipped_texts, embedded_ids)

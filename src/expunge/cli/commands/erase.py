@@ -20,6 +20,7 @@ from expunge.cli.connection import (
 )
 from expunge.cli.list_checks import (
     COUNT_ADVICE,
+    check_embedded_ids,
     find_joined_argument,
     find_skipped_user,
     has_known_user,
@@ -213,6 +214,7 @@ def run_erase(
     with results_context as results_path, open_client(connection) as client:
         target = describe_target(connection)
         canonical_ids = normalize_chunks(client, chunks)
+        check_embedded_ids(client, users)
         ambiguity, has_match = None, None
         if file_options.count is None:
             ambiguity = find_skipped_user(client, users) or users.ambiguity or find_joined_argument(client, users)

@@ -7,9 +7,10 @@ count of its requests (journal/decisions/list-grammar.md).
 
 import re
 import statistics
+import unicodedata
 from collections import Counter
 from collections.abc import Callable, Hashable, Iterator, Sequence
-from itertools import accumulate
+from itertools import accumulate, islice
 from typing import NamedTuple
 
 # A number below this, beside a text, could be any tally, such as the requests of the year.
@@ -21,13 +22,18 @@ _MIN_TOKEN_LENGTH = 8
 _MIN_LETTER_TOKEN_LENGTH = 20
 # A UUID has up to 36 runs of digits, of letters and of other characters.
 _MAX_FRAGMENT_RUNS = 40
+# A list with more irregular ids has them by design, or by one mistake that the first of them show.
+_MAX_IRREGULAR_IDS = 1000
 
 _NUMBER = re.compile(r"[0-9]{1,40}")
 _DIGITS = re.compile(r"\d+")
-_RUN = re.compile(r"\d+|[A-Za-z]+|[^\W\d_A-Za-z]+|.", re.DOTALL)
+# The scripts from Thai on include those without spaces between words, so each of their letters is a run.
+_RUN = re.compile(r"\d+|[A-Za-z]+|[^\W\d_A-Za-z\u0e00-\U0010ffff]+|.", re.DOTALL)
 # An email address, or a Matrix id.
 _ADDRESS = re.compile(r"[^\s@,;:|<]+@[\w-]+(?:\.[\w-]+)+|@[^\s@:]+:[\w.-]+")
 _SEPARATOR = re.compile(r"[^\w.@+-]")
+# Any run of separators; only spaces; and any but those of `auth0|7` or `@ann:example.org`.
+_FIELD_SEPARATORS = [re.compile(pattern) for pattern in (r"[^\w.@+-]+", r"\s+", r"\s*[^\w\s.@:|+-]+\s*")]
 _NAMESPACE = re.compile(r"[^\W\d][\w.-]*[|:]")
 # A ticket number or an address. A total can have a date or a row number, but neither of these.
 _REFERENCE_PATTERN = re.compile(r"@|(?:#|[^\W\d])\S*")
@@ -55,7 +61,7 @@ def is_word(text: str) -> bool:
     return _compute_pattern(text) is None and _compute_token_length(text) is None
 
 
-def is_short_number(text: str) -> bool:
+def _is_short_number(text: str) -> bool:
     return bool(_NUMBER.fullmatch(text)) and int(text) < _MIN_LONG_NUMBER
 
 
@@ -89,6 +95,28 @@ def list_fragments(text: str) -> set[str]:
     return {fragment for fragment in fragments if fragment == fragment.strip()}
 
 
+def find_embedded_ids(user_ids: Sequence[str], has_id_form: IdForm, heading: str = "") -> dict[str, set[str]]:
+    """Return, for each irregular id, the ids that it could stand for: `2811` for `2811 gdpr` or `2811*`."""
+    prefix_length = _get_namespace_length(user_ids)
+
+    def list_embedded_ids(user_id: str) -> set[str]:
+        if heading[:1].isalpha() and user_id.lower().endswith(heading.lower()):
+            return {user_id[: -len(heading)]} - {""}
+        if _has_separator(user_id, prefix_length):
+            fields = {field for separator in _FIELD_SEPARATORS for field in separator.split(user_id)}
+            return fields - {user_id, ""}
+        if has_id_form(user_id):
+            return set()
+        return set(filter(has_id_form, list_fragments(unicodedata.normalize("NFKC", user_id))))
+
+    pairs = ((user_id, texts) for user_id in user_ids if (texts := list_embedded_ids(user_id)))
+    return dict(islice(pairs, _MAX_IRREGULAR_IDS))
+
+
+def _has_separator(user_id: str, prefix_length: int) -> bool:
+    return bool(_SEPARATOR.search(user_id, prefix_length)) and not _ADDRESS.fullmatch(user_id)
+
+
 def list_ambiguities(requests: Sequence[Request], has_id_form: IdForm) -> Iterator[str]:
     """Yield the other readings of `requests`: first those of unusual lines, then those that many lines have."""
     user_ids = [request.user_id for request in requests]
@@ -106,9 +134,9 @@ def list_ambiguities(requests: Sequence[Request], has_id_form: IdForm) -> Iterat
             yield f"line {line_number} {reading}"
     prefix_length = _get_namespace_length(user_ids)
     for user_id, other_cells, line_number in requests:
-        if _SEPARATOR.search(user_id, prefix_length) and not _ADDRESS.fullmatch(user_id):
+        if _has_separator(user_id, prefix_length):
             yield f"line {line_number} could have several fields"
-        if any(other_cells) and is_short_number(user_id):
+        if any(other_cells) and _is_short_number(user_id):
             yield "the ids are short numbers beside other cells, so any row could be a labelled total"
 
 

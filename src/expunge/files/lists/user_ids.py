@@ -19,8 +19,8 @@ from expunge.errors import InvalidInputError
 from expunge.files.lists.ambiguity import (
     IdForm,
     Request,
+    find_embedded_ids,
     find_id_form,
-    is_short_number,
     is_word,
     list_ambiguities,
     list_fragments,
@@ -39,7 +39,6 @@ _MAX_TITLE_CHARACTERS = 4000
 # With this many repeated users, and a quarter of all rows, a table may hold records.
 _MIN_REPEAT_COUNT = 20
 _READ_BYTES = 1024**2
-_YEAR = re.compile(r"20\d\d")
 _JOINED_HEADING = re.compile(r'\S"?user[ _-]?id"?\Z', re.IGNORECASE)
 _LINE_BREAK = re.compile(r"\r\n|\r|\n")
 
@@ -67,6 +66,8 @@ class UserIdFile(NamedTuple):
     ambiguity: str | None
     # The line number of each text above the requests that could be an id.
     skipped_texts: Mapping[str, int]
+    # See `find_embedded_ids`.
+    embedded_ids: Mapping[str, set[str]]
 
 
 def read_user_ids(path: Path, mapping: UserIdMapping) -> UserIdFile:
@@ -224,7 +225,8 @@ def _read_requests(table: Table, mapping: UserIdMapping) -> UserIdFile:
     entries = [UserIdEntry(request.user_id, request.line_number) for request in requests]
     if not mapping.verbatim_ids:
         check_listed_ids(entries, "line", is_table=table.delimiter is not None, starts_with_id=mapping.no_header)
-    has_id_form = find_id_form([request.user_id for request in requests])
+    user_ids = [request.user_id for request in requests]
+    has_id_form = find_id_form(user_ids)
     skipped_texts = _list_skipped_texts(table.skipped_rows)
     ambiguities = chain(
         _find_skipped_requests(table.skipped_rows, skipped_texts, has_id_form),
@@ -232,10 +234,9 @@ def _read_requests(table: Table, mapping: UserIdMapping) -> UserIdFile:
         _find_repeated_users(requests),
         list_ambiguities(requests, has_id_form),
     )
-    ambiguity = next(ambiguities, None)
-    if not any(is_short_number(request.user_id) for request in requests):
-        skipped_texts = {text: line_number for text, line_number in skipped_texts.items() if not _YEAR.fullmatch(text)}
-    return UserIdFile(entries, table.description, ambiguity, skipped_texts)
+    heading = table.headings[table.id_index].strip() if table.headings else ""
+    embedded_ids = find_embedded_ids(user_ids, has_id_form, heading)
+    return UserIdFile(entries, table.description, next(ambiguities, None), skipped_texts, embedded_ids)
 
 
 def _list_skipped_texts(rows: Sequence[Row]) -> dict[str, int]:
