@@ -109,6 +109,17 @@ async def test_backup_from_before_a_move_finds_a_replacement_at_the_new_endpoint
     assert await third.restore_backup(original, "replace") == {"original", "replacement"}
 
 
+async def test_replacement_needs_no_write_to_a_location_that_the_archive_has_left(mock_s3, other_mock_s3):
+    original = await start_with_erasure(identities.create_settings(mock_s3.config, "abc"))
+    await (moved := original.take_snapshot(identities.create_settings(other_mock_s3.config, "abc"))).start_cluster()
+    mock_s3.intercept_request = lambda request: (403, "AccessDenied") if request.command == "PUT" else None
+    replacement = Disks(identities.create_settings(other_mock_s3.config, "xyz"))
+    assert await replacement.restore_backup(original, "replace") == {"original"}
+    for disks in (original, moved):
+        with pytest.raises(ClusterReplacedError):
+            await disks.start_cluster()
+
+
 @pytest.mark.parametrize("changes", [{"user_id_type": "auto"}, {"shard_count": 5}], ids=str)
 async def test_backup_is_refused_after_its_cluster_was_founded_again_with_other_values(create_settings, changes):
     await (original := Disks(create_settings("abc"))).start_cluster()

@@ -96,7 +96,7 @@ def _run_scenario(world, seed):
         (workload.ingest_records, random.choice([1, 3])),
         (workload.erase_users, random.choice([0.7, 2, 5])),
         (workload.send_query, 3),
-        (workload.rehearse_restore, 3),
+        (workload.restore_copy, 3),
         (workload.read_watermark, 1),
         (inject_fault, random.choice([1, 2, 4])),
     ]:

@@ -66,7 +66,7 @@ class Workload(Process):
             if self.random.random() < 0.5:
                 self.world.schedule_event(self.random.random() * 0.4, self, function)
 
-    def rehearse_restore(self):
+    def restore_copy(self):
         if self._cluster.checker.version:
             self._backups.append(dict(self._cluster.checker.state))
             check_restore(self._cluster, self.random.choice(self._backups))

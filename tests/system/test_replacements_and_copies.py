@@ -1,16 +1,19 @@
 """`restore --replace`, `restore --copy` and `up --moved`, beside the original, on real processes."""
 
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from expunge import Client
 from expunge.cluster.temporary import TemporaryCluster
 from expunge.errors import ClusterReplacedError, ExpungeError
 from tests.support.commands import get_json_output, run_expunge
 from tests.support.disks import create_canary, declare_disks_destroyed, read_files, replace_directory
+from tests.support.garage import format_s3_config
 from tests.support.restores import run_backup
 from tests.support.system import send_request
-from tests.support.waiting import wait_until
+from tests.support.waiting import WAIT_SECONDS, wait_until
 from tests.system.test_cluster_identity import count_suppressed_records
 from tests.system.test_ledger_archive_checks import purge_user_without_records
 from tests.system.test_ledger_archive_recovery import (
@@ -49,6 +52,12 @@ def restore_backup(original, cluster, *flags):
     )
 
 
+def create_client(cluster, timeout_seconds):
+    """The SDK repeats a request that gets 503 until its timeout."""
+    description = cluster.read_description()
+    return Client(description.gateway_urls, description.token, timeout_seconds=timeout_seconds)
+
+
 def get_prediction_status(cluster):
     description = cluster.read_description()
     return send_request(
@@ -69,7 +78,7 @@ def test_replacement_fences_its_running_original(create_cluster, tmp_path):
     restore_backup(original, replacement, "--replace").check_returncode()
     assert get_prediction_status(original) == 503
     assert list_problem_codes(original) == ["cluster_replaced"]
-    with original.create_client() as client:
+    with create_client(original, timeout_seconds=3) as client:
         for write in (lambda: client.erase(["u2"]), lambda: client.ingest([create_canary("u3")])):
             with pytest.raises(ClusterReplacedError):
                 write()
@@ -96,6 +105,29 @@ def test_replacement_fences_its_running_original(create_cluster, tmp_path):
     with original.create_client() as client:
         declare_disks_destroyed(client)
     check_erased_users(original, ["u0", "u1"], version)
+
+
+def test_replacement_has_what_its_original_acknowledged_in_the_bucket(create_cluster, mock_s3, tmp_path):
+    original, replacement = create_cluster("original"), create_cluster("replacement")
+    original.config_text += format_s3_config(mock_s3.config).removeprefix("[cluster]\n")
+    replacement.config_text = original.config_text
+    original.start()
+    run_backup(original, tmp_path / "backup")
+    user_ids, erased_ids = [], []
+    with ThreadPoolExecutor(1) as executor, create_client(original, timeout_seconds=12) as client:
+        restore = executor.submit(restore_backup, original, replacement, "--replace")
+        with pytest.raises(ClusterReplacedError):
+            while not restore.done():
+                client.ingest([create_canary(f"kept{len(user_ids)}")])
+                user_ids.append(f"kept{len(user_ids)}")
+                client.erase([f"erased{len(erased_ids)}"])
+                erased_ids.append(f"erased{len(erased_ids)}")
+        restore.result().check_returncode()
+    replacement.start()
+    with replacement.create_client() as client:
+        assert client.ingest(list(map(create_canary, erased_ids))).suppressed == len(erased_ids) > 0
+        # An ingest that was not acknowledged may have been stored.
+        assert client.wait_until_settled(WAIT_SECONDS).record_count in (len(user_ids), len(user_ids) + 1)
 
 
 def test_original_and_its_replacement_ignore_a_copy(create_cluster, tmp_path):

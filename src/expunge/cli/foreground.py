@@ -22,6 +22,7 @@ def run_in_foreground(deployment: Deployment, as_json: bool) -> None:
             "predictor_urls": description.predictor_urls,
             "description_file": description_path,
             "ledger_archive": archive_location,
+            "cluster_id": deployment.cluster_id,
         }
         process_count = len(description.processes) + len(description.grantors)
         lines = [
@@ -31,6 +32,7 @@ def run_in_foreground(deployment: Deployment, as_json: bool) -> None:
             f"  status page {description.gateway_urls[0]}/ (sign in with monitor_token)",
             f"  tokens      {description_path}",
             f"  logs        {deployment.data_directory / (deployment.node_name or 'node-*') / 'logs'}",
+            f"  cluster id  {deployment.cluster_id}",
             f"  archive     {archive_location}",
             "Keep the archive out of the data directory's snapshots: nothing can detect a rollback of both, and erased"
             " users would return.",

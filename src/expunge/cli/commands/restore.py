@@ -137,9 +137,9 @@ def run_restore(
 
 def _describe_result(result: RestoreResult) -> str:
     lines = [
-        f"Restored {result.record_count:,} records as version {result.version}, and left out"
-        f" {result.removed_record_count:,} erased ones. {result.voting_shards} shards vote at once and"
-        f" {result.dropped_shards} will be retrained. Start the cluster as usual."
+        f"Restored {result.record_count:,} records as version {result.version} of the cluster {result.cluster_id}, and"
+        f" left out {result.removed_record_count:,} erased ones. {result.voting_shards} shards vote at once"
+        f" and {result.dropped_shards} will be retrained. Start the cluster as usual."
     ]
     if result.renumbered_erasure_count:
         lines.append(f"Merged {result.renumbered_erasure_count:,} erasures from another history of the ledger.")

@@ -84,6 +84,7 @@ class RestoreOptions:
 
 @dataclass(frozen=True)
 class RestoreResult:
+    cluster_id: str
     epoch: int
     version: int
     record_count: int
@@ -193,9 +194,10 @@ class Restoration:
         await log.depose_leader()
         ledger = Ledger(self._pool, self._quorum_nodes)
         if self._mode == "replace":
-            await self.archives.replace_cluster(ledger)
-            archives, has_unread_archive = await self.archives.read_archives(self._copies)
-            evidence = dataclasses.replace(evidence, archives=archives, has_unread_archive=has_unread_archive)
+            # A restore that cannot succeed must not stop the original. An interrupted one's objects are deleted later.
+            if not self._disks.list_uncommitted_attempts():
+                await self._check_free_space(evidence, plan)
+            evidence = await self._replace_cluster(ledger, evidence)
             plan = _create_plan(evidence)
         await self.archives.claim_bucket_prefix()
         try:
@@ -208,6 +210,23 @@ class Restoration:
         if self._mode == "copy":
             await self.archives.record_copy(ledger)
 
+    async def _replace_cluster(self, ledger: Ledger, evidence: Evidence) -> Evidence:
+        """Fence the original, and return `evidence` with what that has written since it was collected."""
+        await self.archives.replace_cluster(ledger)
+        archives, has_unread_archive = await self.archives.read_archives(self._copies)
+        evidence = dataclasses.replace(evidence, archives=archives, has_unread_archive=has_unread_archive)
+        if not self._cluster.s3:
+            return evidence
+        await self._disks.scan_objects()
+        return dataclasses.replace(evidence, inventory=self._disks.create_inventory())
+
+    async def _check_free_space(self, evidence: Evidence, plan: RecoveryPlan) -> None:
+        if not self._cluster.s3:
+            # `SurvivingDisks.descriptions` predates the deletion of an interrupted restore's objects.
+            known = self._disks.descriptions
+            descriptions = {**known, **await describe_disks(self._pool, list(known))}
+            check_free_space(descriptions, *self._estimate_write_sizes(plan.shards, evidence.metadata))
+
     async def _execute_plan(
         self, store: MetadataStore, log: CommitLog, evidence: Evidence, plan: RecoveryPlan, observer: RestoreObserver
     ) -> None:
@@ -219,10 +238,7 @@ class Restoration:
             inventory = dataclasses.replace(disks.create_inventory(), last_attempt_id=last_attempt_id)
             evidence = dataclasses.replace(evidence, inventory=inventory)
             plan = _create_plan(evidence)
-        if not self._cluster.s3:
-            # `disks.descriptions` predates the deletion of `redundant_keys`.
-            descriptions = {**disks.descriptions, **await describe_disks(self._pool, list(disks.descriptions))}
-            check_free_space(descriptions, *self._estimate_write_sizes(plan.shards, evidence.metadata))
+        await self._check_free_space(evidence, plan)
         source_digest = disks.compute_source_digest(plan.first_number)
         attempt = RestoreAttempt(self._identity.specification, plan.first_number, source_digest, marker_key)
         await disks.save_attempt(attempt)
@@ -346,6 +362,7 @@ class Restoration:
         unread_names = {node.name for node in members} - {node.name for node in self._disks.descriptions}
         ledger, report = plan.history.ledger, plan.record.report
         return RestoreResult(
+            cluster_id=self._settings.cluster_id,
             epoch=plan.history.epoch,
             version=plan.first_number,
             record_count=sum(copy.record_count for copy in promoted_copies),

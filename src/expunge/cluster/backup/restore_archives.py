@@ -125,9 +125,7 @@ class RestoreArchives:
         claims = [search.get_highest_claim(), await self._prefix_claim.read_claim() if self._prefix_claim else None]
         stored = max(filter(None, claims), key=lambda claim: claim.incarnation, default=None)
         claim = raise_incarnation(local, stored, secrets.token_hex(8))
-        archives = [*search.archives]
-        if not archives:
-            archives.append(await create_archive(self._settings))
+        archives = search.list_last_archives() or [await create_archive(self._settings)]
         try:
             for archive in archives:
                 await archive.write_link()

@@ -36,19 +36,20 @@ async def claim_archives(client: ArchiveClient, search: ArchiveSearch, is_at_res
         raise IdentityConflictError(describe_other_location(settings.cluster_id, stored.location))
     if claim is None or claim.incarnation == local.incarnation:
         return False
+    # A first incarnation fences nothing, so it needs no claim in a previous location, and may get its own later.
+    is_first = claim.incarnation.number == 1
     try:
-        archives = [await client.open_archive(), *search.archives]
+        archives = [await client.open_archive(), *([] if is_first else search.list_last_archives())]
         for archive in archives:
             await archive.write_link()
         await take_over([archive.claims for archive in archives], claim)
     except ClusterReplacedError:
         raise
     except UnavailableError:
-        # A first incarnation fences nothing, so the leader can write its claim later.
-        if claim.incarnation.number > 1 or not settings.skips_archive_check:
+        if not (is_first and settings.skips_archive_check):
             raise
     await client.write_incarnation(claim.incarnation)
-    return claim.incarnation.number > 1
+    return not is_first
 
 
 class ReplacementMonitor:

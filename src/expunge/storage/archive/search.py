@@ -37,6 +37,8 @@ UNKNOWN_ID_RULES_MESSAGE = (
 class ArchiveSearch:
     # Each with a record of its location. The one with the highest version is first.
     archives: dict[LedgerArchive, ArchiveRecord] = field(default_factory=dict)
+    # For each that has a pointer, the `get_location_key` of that.
+    successor_keys: dict[LedgerArchive, tuple[str, str]] = field(default_factory=dict)
     # The highest claim of each that has one.
     claims: list[Claim] = field(default_factory=list)
     # Set if an archive that must exist cannot be read, so that `archives` may lack erasures.
@@ -45,6 +47,16 @@ class ArchiveSearch:
     records: list[ArchiveRecord] = field(default_factory=list)
     # Archives of an earlier release that a record names, and that the operator has not chosen. Only read them.
     unchosen_archives: list[LedgerArchive] = field(default_factory=list)
+
+    def list_last_archives(self) -> list[LedgerArchive]:
+        """Return those that no move has superseded. An earlier location may be read-only, and leads to these."""
+        keys = {get_location_key(record) for record in self.archives.values()}
+        last_archives = [
+            archive
+            for archive, record in self.archives.items()
+            if self.successor_keys.get(archive) not in keys - {get_location_key(record)}
+        ]
+        return last_archives or [*self.archives]
 
     def get_highest_claim(self) -> Claim | None:
         return max(self.claims, key=lambda claim: claim.incarnation, default=None)
@@ -170,6 +182,7 @@ class _ArchiveFinder:
                 raise UnavailableError(conflict)
             successor = await archive.read_successor()
             if successor and successor.location != NO_LOCATION:
+                self.search.successor_keys[archive] = get_location_key(successor)
                 await self.add_recorded_archive(successor, is_required=requires_successor)
             elif successor and requires_successor:
                 self._record_error("it ends where the cluster continued without an archive, so it may lack erasures")
