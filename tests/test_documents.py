@@ -5,8 +5,6 @@ from pathlib import Path
 
 import pytest
 
-from expunge.cli.main import COMMANDS
-
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[1]
 PACKAGE_DIRECTORY = REPOSITORY_DIRECTORY / "src" / "expunge"
 JOURNAL_DIRECTORY = REPOSITORY_DIRECTORY / "journal"
@@ -77,13 +75,8 @@ def test_missing_targets_are_detected():
     assert not is_valid_link(REPOSITORY_DIRECTORY / "README.md", "docs/reference.md#absent")
 
 
-def test_reference_lists_every_command():
-    reference = (REPOSITORY_DIRECTORY / "docs" / "reference.md").read_text()
-    assert [name for name, _, _ in COMMANDS if not re.search(rf"`{name}[` ]", reference)] == []
-
-
 @pytest.mark.parametrize("directory", ["docs/", "journal/"])
 def test_index_links_to_every_page(directory):
     index = (REPOSITORY_DIRECTORY / directory / "README.md").read_text()
-    names = [page.removeprefix(directory) for page in PAGES if page.startswith(directory)]
+    names = [page.removeprefix(directory) for page in PAGES if page.startswith(directory) and "/commands/" not in page]
     assert [name for name in names if f"({name})" not in index] == ["README.md"]

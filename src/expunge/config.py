@@ -64,24 +64,34 @@ def _define_encoded_default(value: Value) -> Value:
 
 
 class EnsembleConfig(SpecificationSection, frozen=True):
+    # Each shard trains its own model on a disjoint set of users. More shards retrain faster, and learn less each.
     shard_count: Annotated[int, Meta(ge=1, le=4096)] = _define_encoded_default(16)
+    # Seeds the placement, the training order and the initial weights.
     seed: Annotated[int, Meta(ge=0, le=2**63 - 1)] = _define_encoded_default(0)
+    # The period of one slice. An erasure retrains from the slice of the user's first record.
     slice_days: Annotated[int, Meta(ge=1, le=36500)] = _define_encoded_default(30)
+    # Undated records fill this many leading slices, by their user's hash.
     undated_slice_count: Annotated[int, Meta(ge=1, le=256)] = _define_encoded_default(8)
+    # `id_block` keeps consecutive decimal user ids in one shard, and hashes all others.
     placement: Literal["hash", "id_block"] = _define_encoded_default("hash")
+    # The number of consecutive ids that `id_block` keeps together.
     id_block_size: Annotated[int, Meta(ge=1, le=2**40)] = _define_encoded_default(8192)
+    # How the voters are combined. For models other than `subword` the default is `mean_logit`, or `confidence_weighted`
+    # with `id_block`.
     aggregation: Aggregation | None = _define_encoded_default(None)
+    # Decides which user ids are valid, and which spellings are one id.
     user_id_type: IdType = _define_encoded_default("string")
+    # The same for record ids.
     record_id_type: IdType = _define_encoded_default("string")
     # Above 0, records and predictions carry `features`, a vector of this length, in place of `text`.
     feature_count: Annotated[int, Meta(ge=0, le=16384)] = _define_encoded_default(0)
     # Above 0, a hash of each input selects this many of the voters, unless they are fused.
     voters_per_prediction: Annotated[int, Meta(ge=0, le=4096)] = 0
     # A regular expression that each canonical user id must match. It decides no hash, so it is the one key of this
-    # table that may change, and `get_specification` leaves it out.
+    # table that may change.
     user_id_pattern: str | None = None
-    # True if the cluster has refused damaged ids since its creation. The stored ids of an older one are scanned once
-    # (`services/gateway/id_scan.py`).
+    # Expunge sets this for a cluster that has refused damaged ids since its creation. It scans the stored ids of an
+    # older one once.
     has_checked_ids: bool = False
 
     def __post_init__(self) -> None:
@@ -98,8 +108,10 @@ class EnsembleConfig(SpecificationSection, frozen=True):
 
 
 class ModelConfig(SpecificationSection, frozen=True):
-    # A built-in name, or an import path of the form "package.module:ClassName".
+    # `subword`, `logistic`, `network`, or the import path of a plug-in as `package.module:ClassName`. With vectors or
+    # `id_block` the default is `logistic`.
     name: str = _define_encoded_default("logistic")
+    # The model's own settings.
     options: dict[str, Any] = _define_encoded_default({})
     # Selects among the versions of `subword`. Every other model has one.
     version: Annotated[int, Meta(ge=1)] = 1
@@ -113,17 +125,24 @@ class TrainingSpecification(Section, frozen=True):
 
 
 class ErasureConfig(Section, frozen=True):
+    # No prediction uses the records of an erasure for longer than this after its receipt.
     deadline_seconds: PositiveSeconds = 900
+    # The share of the promoted shards with records that keeps voting in a wave. The deadline, a restore, a power loss
+    # or a failed audit overrides it.
     min_voting_share: Share = 0.75
 
 
 class RetentionConfig(Section, frozen=True):
+    # Older records leave the models and the disks.
     max_age_days: Annotated[int, Meta(ge=1, le=36500)] | None = None
 
 
 class ServingConfig(Section, frozen=True):
+    # The label is 1 from this score up. The leader's value is part of the version.
     threshold: Share = 0.5
+    # The longest that a dead predictor delays an acknowledgment, and that one answers without reaching the quorum.
     lease_seconds: Annotated[float, Meta(ge=0.5, le=60)] = 5
+    # The number of predictor processes on each node.
     processes_per_node: Annotated[int, Meta(ge=1, le=256)] = 1
     # After SIGTERM, gateways and predictors fail readiness and keep serving for this long.
     drain_seconds: Annotated[float, Meta(ge=0, le=5)] = 0.25
@@ -133,8 +152,10 @@ class ServingConfig(Section, frozen=True):
 
 
 class TrainingConfig(Section, frozen=True):
-    # None follows the usable CPUs. See `cluster/resource_limits.py`.
+    # The number of shards that a node trains at once. By default it follows the usable CPUs, which `expunge up` divides
+    # among its nodes.
     slots_per_node: Annotated[int, Meta(ge=1, le=256)] | None = None
+    # Makes each slice take at least this long, to simulate a slower model. The weights do not change.
     min_slice_seconds: NonNegativeSeconds = 0
     # Each shard is audited in the background at this interval. 0 disables background audits.
     audit_interval_seconds: NonNegativeSeconds = 86400
@@ -148,9 +169,13 @@ class TrainingConfig(Section, frozen=True):
 class NodeConfig(Section, frozen=True):
     """Equality ignores `zone`: a node that gets one stays the same member of the quorum and of the cluster."""
 
+    # Identifies the node in commands and in the status.
     name: Name
+    # The name or address at which the other nodes reach it.
     host: str = "127.0.0.1"
+    # The first of its 50 ports.
     base_port: Annotated[int, Meta(ge=1, le=65536 - PORTS_PER_NODE)] = DEFAULT_BASE_PORT
+    # Its failure domain. The copies of an object go to different zones.
     zone: Name | None = None
 
     def get_port(self, service: Service) -> int:
@@ -210,25 +235,40 @@ class Quorum(Struct, frozen=True):
 
 
 class TlsConfig(Section, frozen=True):
+    # This node's certificate chain, in PEM.
     certificate_file: str
+    # Its private key.
     key_file: str
+    # The authorities that are trusted.
     ca_file: str
 
 
 class S3Config(Section, frozen=True):
     """The field names, except `ca_file`, are obstore's. Exactly one of S3_CREDENTIAL_SOURCES is set."""
 
+    # The URL of the service.
     endpoint: str
+    # The name of the bucket.
     bucket: str
+    # Static credentials, with `secret_access_key`.
     access_key_id: str = ""
+    # The secret of `access_key_id`.
     secret_access_key: str = ""
+    # The region for which requests are signed.
     region: str = "us-east-1"
+    # Starts every key.
     prefix: str = "expunge"
+    # Takes the credentials of an EC2 instance role from this URL.
     metadata_endpoint: str = ""
+    # Takes the credentials of EKS Pod Identity from this URL.
     container_credentials_full_uri: str = ""
+    # The token for `container_credentials_full_uri`.
     container_authorization_token_file: str = ""
+    # Exchanges a web identity for credentials at this URL.
     sts_endpoint: str = ""
+    # The role that `sts_endpoint` is asked for.
     role_arn: str = ""
+    # The token for `sts_endpoint`.
     web_identity_token_file: str = ""
     # A PEM file with authorities that are trusted for `endpoint`, besides those of the system.
     ca_file: str = ""
@@ -249,20 +289,29 @@ S3_CREDENTIAL_SOURCES = (
 class ClusterConfig(Section, frozen=True):
     """Where the cluster runs. `expunge up` fills `nodes` and `metadata` from its flags."""
 
+    # Every machine of the cluster. `expunge up` fills this from its flags.
     nodes: tuple[NodeConfig, ...] = ()
+    # The metadata store. SQLite works on one machine only, and is the default of `expunge up`.
     metadata: Literal["sqlite", "etcd"] = "etcd"
     # Client URLs of an existing etcd cluster. Without them, Expunge runs its own members.
     etcd_endpoints: tuple[str, ...] = ()
+    # Starts every key. Clusters that share an etcd need different prefixes.
     etcd_prefix: str = "/expunge/"
+    # The certificates for `etcd_endpoints`.
     etcd_tls: TlsConfig | None = None
+    # The file from `expunge init-secrets`, the same on every node. `expunge node` requires it.
     secrets_file: str | None = None
+    # The certificates for all connections to this node and from it.
     tls: TlsConfig | None = None
+    # Allows hosts and endpoints beyond loopback without TLS. Tokens and records then cross the network unencrypted.
     allow_plaintext: bool = False
+    # `replicated` keeps three copies on the nodes' disks.
     object_store: Literal["replicated", "s3"] = "replicated"
+    # The bucket of the `s3` object store.
     s3: S3Config | None = None
     # A directory or a bucket. `expunge up` has a default, and `expunge node` requires it.
     ledger_archive: Annotated[str, Meta(min_length=1)] | S3Config | None = None
-    # Applies only when the cluster is founded. By default it is 5, if five nodes can have no majority in one zone.
+    # The members of a new cluster's quorum. By default it is 5, if five nodes can have no majority in one zone.
     quorum_size: Literal[3, 5] | None = None
     # Distinguishes the clusters that share a `tombstone_key`, such as an original and its copy.
     id: Name | None = None
