@@ -1,5 +1,6 @@
 """Roles are forks of one server, and stay independent processes."""
 
+import asyncio
 import os
 import signal
 import subprocess
@@ -89,6 +90,17 @@ async def test_exit_is_noticed_without_the_server(start_child, signal_number):
     assert is_running(process.pid) and process.returncode is None
     os.kill(process.pid, signal.SIGKILL)
     assert await process.wait() == -signal.SIGKILL
+
+
+async def test_frozen_server_is_resumed_for_a_start(start_child):
+    process = await start_child("wait_for_input")
+    server = psutil.Process(process.pid).parent()
+    server.suspend()
+    await wait_until_async(lambda: server.status() == psutil.STATUS_STOPPED)
+    async with asyncio.timeout(30):
+        assert await (await start_child("exit_with_input", b"7")).wait() == 7
+    os.kill(process.pid, signal.SIGKILL)
+    await process.wait()
 
 
 def test_roles_do_not_share_the_state_of_the_numpy_generator():

@@ -19,7 +19,7 @@ import psutil
 from expunge.cluster.fork_server import Launch, Preload
 from expunge.cluster.process_group import ProcessGroup
 
-EXIT_POLL_SECONDS = 0.5
+POLL_SECONDS = 0.5
 # Parallelism comes from processes. Thread pools would oversubscribe the cores, and can change a plug-in's weights.
 THREAD_COUNT_VARIABLES = ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS", "VECLIB_MAXIMUM_THREADS")
 _SERVER_VARIABLES = {
@@ -53,7 +53,7 @@ class ForkedProcess:
             while self.returncode is None:
                 has_exited = self._has_exited()
                 with suppress(TimeoutError):
-                    async with asyncio.timeout(EXIT_POLL_SECONDS):
+                    async with asyncio.timeout(POLL_SECONDS):
                         if line := await status.readline():
                             self.returncode = int(line)
                         elif not has_exited:
@@ -102,11 +102,20 @@ class Launcher:
                 channel, channel_writer, remote_channel = await _open_channel(writers, remote_ends)
                 request = [remote_status, remote_channel, output_descriptor, *descriptors]
                 socket.send_fds(self._requests, [b"\n"], request)
-            if not (pid_line := await status.readline()):
+            if not (pid_line := await self._read_pid_line(status)):
                 raise ChildProcessError(f"the fork server ended before it started {launch.label}")
             # A child whose start is cancelled before this line finds its input closed, and exits.
             channel_writer.write(msgspec.json.encode(launch) + b"\n" + input_line + b"\n")
             return ForkedProcess(int(pid_line), status, channel, writers.pop_all())
+
+    async def _read_pid_line(self, status: asyncio.StreamReader) -> bytes:
+        """A timeout cannot tell a frozen server from one that compiles the kernels, so this resumes it instead."""
+        while True:
+            if self._server is not None:
+                self._server.send_signal(signal.SIGCONT)
+            with suppress(TimeoutError):
+                async with asyncio.timeout(POLL_SECONDS):
+                    return await status.readline()
 
     def _start_server(self) -> None:
         self.close()
