@@ -6,12 +6,14 @@ import shutil
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack
 from pathlib import Path
+from typing import Any
 
 import pytest
 
 from expunge.cluster.temporary import TemporaryCluster
 from tests.support.garage import Garage, run_garage
 from tests.support.mock_s3 import MockS3, run_mock_s3
+from tests.support.serving import wait_until_serving
 
 pytest_plugins = ["tests.support.scheduling"]
 
@@ -26,12 +28,21 @@ def isolate_state_directory(tmp_path_factory: pytest.TempPathFactory) -> Iterato
 
 @pytest.fixture
 def start_cluster(tmp_path: Path) -> Iterator[Callable[..., TemporaryCluster]]:
-    """Return a function that starts a cluster from `config_text`, `node_count` and `metadata`, for one test."""
+    """Return a function that starts a cluster from `config_text`, `node_count` and `metadata`, for one test.
+
+    It returns when the cluster serves or, with `is_serving=False`, as soon as the processes listen.
+    """
     cluster_indexes = itertools.count()
     with ExitStack() as clusters:
-        yield lambda *arguments, **options: clusters.enter_context(
-            TemporaryCluster(tmp_path / f"cluster-{next(cluster_indexes)}", *arguments, **options)
-        )
+
+        def start_temporary_cluster(*arguments: Any, is_serving: bool = True, **options: Any) -> TemporaryCluster:
+            directory = tmp_path / f"cluster-{next(cluster_indexes)}"
+            cluster = clusters.enter_context(TemporaryCluster(directory, *arguments, **options))
+            if is_serving:
+                wait_until_serving(cluster)
+            return cluster
+
+        yield start_temporary_cluster
 
 
 @pytest.fixture(params=["sqlite", "etcd"])
