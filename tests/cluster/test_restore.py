@@ -130,11 +130,12 @@ def test_unfinished_erasures_complete_after_a_restore(start_cluster, metadata, d
                 in send_request(description.gateway_urls[0], "GET", "/v1/status", description.token).body["error"]
             )
         )
-        with cluster.create_client() as client:
-            with pytest.raises(RolledBackError):
-                client.erase(["u100"])
-            with pytest.raises(UnavailableError):
-                client.predict(TEXTS, timeout_seconds=3)
+        reply = send_request(
+            description.gateway_urls[0], "POST", "/v1/erasures", description.token, {"user_ids": ["u100"]}
+        )
+        assert (reply.status, reply.body["code"]) == (503, RolledBackError.code)
+        with cluster.create_client() as client, pytest.raises(UnavailableError):
+            client.predict(TEXTS, timeout_seconds=3)
         cluster.stop()
         assert read_files(cluster.data_directory, OBJECT_PATTERN) == old_objects
 
