@@ -1,5 +1,6 @@
 """Fixtures that run real clusters."""
 
+import gc
 import itertools
 import os
 import shutil
@@ -11,11 +12,15 @@ from typing import Any
 import pytest
 
 from expunge.cluster.temporary import TemporaryCluster
+from expunge.services.main import GC_ALLOCATION_THRESHOLD
 from tests.support.garage import Garage, run_garage
 from tests.support.mock_s3 import MockS3, run_mock_s3
 from tests.support.serving import wait_until_serving
 
 pytest_plugins = ["tests.support.scheduling"]
+
+# As in a role's process. The default spends up to a tenth of the time of the simulations on collections.
+gc.set_threshold(GC_ALLOCATION_THRESHOLD)
 
 
 @pytest.fixture(scope="session", autouse=True)

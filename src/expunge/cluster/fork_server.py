@@ -130,8 +130,10 @@ def _serve_requests() -> None:
 def run_fork_server() -> NoReturn:
     preload = msgspec.json.decode(sys.argv[1], type=Preload)
     set_process_label("fork-server")
+    gc.disable()  # Collections took a quarter of the time of the imports.
     _load_modules(preload)
     freeze_objects()
+    gc.enable()
     _serve_requests()
     os._exit(0)
 
