@@ -162,7 +162,7 @@ def list_logged_errors(path):
     """Omit the refusals of a predictor whose first process started more than a lease before the cluster's founding."""
     entries = list(map(json.loads, path.read_text().splitlines()))
     errors = [entry for entry in entries if entry["level"] == "error"]
-    if errors and errors[0]["pid"] == entries[0]["pid"] and errors[0].get("required_version") == -1:
+    if errors and errors[0]["pid"] == entries[0]["pid"] and errors[0].get("required_version") in (-1, 1):
         end_time = next(entry["time"] for entry in entries if entry["message"] == "answering predictions")
         early_errors = [entry for entry in errors if entry["time"] < end_time and entry["pid"] == entries[0]["pid"]]
         # Version 1 is that of the founding.
