@@ -28,6 +28,9 @@ that cost 2 CPU-seconds for each start, and the cost grew with the number of clu
 - The model's preparation is a fork too. It was a second import of everything, before the first role could start.
 - If the server is killed or frozen, no exit status arrives. The supervisor therefore also polls each pid twice a second, and starts a
   new server for the next restart. The roles keep running, because their standard input comes from the supervisor.
+- A frozen server at first blocked every restart of its node, silently. A timeout cannot tell it from one that compiles kernels, so
+  the supervisor sends it SIGCONT while it waits for a start.
+- The server imports with the garbage collector off, which cut its start from 1.9 to 1.4 CPU-seconds on a busy machine.
 - A role writes each port that it listens on to that socket. etcd reports nothing before it has a quorum, so it keeps the table check.
 
 ## What the children share
