@@ -34,8 +34,10 @@ return to a snapshot. That leaves two empty objects for each run of a node.
 
 ## Cost
 
-- Each upload makes one call to the local supervisor and one to each member, of which a majority must answer. While two of three supervisors are
+- Each upload makes one call to each member, of which a majority must answer. While two of three supervisors are
   frozen, ingest fails. Letting a silent peer keep its vote was rejected: silence is what hid the first case.
+- In the first version, a store asked its own supervisor, which alone probed. An independent test froze that one supervisor, and each ingest on its node
+  waited 5 s for the hedge. So the store makes its own probes, at its first upload.
 - A start makes one PUT, GET and DELETE for each member. It waits for them for at most 2 s, and so does a stop for its marker.
 
 ## Limit

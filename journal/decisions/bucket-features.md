@@ -13,7 +13,8 @@ ingest failed. So every request in `storage/bucket/` and `storage/archive/bucket
 | `delimiter` | A directory can count as absent | Checked at the start |
 | A listing has each finished PUT | Archive entries or garbage are missed | Checked at the start, and by the probe of each listing of the objects |
 | A read returns the last PUT | Objects count as lost | Checked at the start |
-| A finished DELETE shows in reads and listings | `purged` is false | Checked at the start |
+| A finished DELETE shows in reads and listings | `purged` is false | Checked at the start, and by a GET after each DELETE of a sweep |
+| Continuation tokens | A listing of over 1,000 objects fails | The same. obstore cannot ask for smaller pages, so the start cannot check it |
 | `Range` | Every read fails | Checked at the start |
 | No versioning | `purged` is false | Checked every 10 s, as before |
 | DeleteObjects | Every write fails | Not used |
@@ -38,7 +39,10 @@ DELETE requests, 16 at a time, also removed the bisection that an absent key in 
 | 5 | 7 to 18 ms | 7 to 10 ms |
 | 200 | 0.60 to 0.84 s | 0.38 to 0.57 s |
 
-On a remote service, 1,000 keys take 63 round trips in place of one; that was not measured. A sweep deletes by shard, usually a few keys.
+That lost the result that DeleteObjects gives for each key. An independent test answered a DELETE with status 200 and an error document, and an erasure was
+`purged` while four objects held its text. So a sweep now also reads each deleted key, which the table does not include.
+
+On a remote service, 1,000 keys take 126 round trips in place of one; that was not measured. A sweep deletes by shard, usually a few keys.
 
 ## Cost
 

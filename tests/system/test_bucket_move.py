@@ -133,6 +133,16 @@ def test_other_store_uploads_for_a_node_whose_probe_has_no_result(move, stopped_
     move.check_node_exits("d", "they use another bucket")
 
 
+def test_store_uploads_while_its_own_supervisor_is_paused(move):
+    """The other stores cannot write the record, so no hedged upload hides a wait for that supervisor."""
+    move.start_nodes("abc", move.old_s3)
+    move.new_s3.objects = move.old_s3.objects
+    move.start_nodes("d", move.new_s3)
+    move.old_s3.intercept_request = lambda request: (403, "AccessDenied") if "/batches/" in request.key else None
+    move.pause_supervisors("d")
+    move.ingest_record()
+
+
 def test_node_that_runs_through_the_move_stops_uploading(move):
     move.start_nodes("abcd", move.old_s3)
     move.ingest_record(create_canary("bob"))

@@ -122,6 +122,14 @@ async def test_keys_are_deleted_without_delete_objects(mock_s3):
     assert list(mock_s3.objects) == ["expunge/archive/entries/0"]
 
 
+async def test_error_document_with_status_200_is_no_deletion(mock_s3):
+    bucket = open_bucket(mock_s3)
+    await bucket.write("key", DATA, pytest.fail)
+    mock_s3.intercept_request = lambda request: (200, "InternalError") if request.command == "DELETE" else None
+    with pytest.raises(UnavailableError, match="key is still readable"):
+        await bucket.delete(["key"])
+
+
 def test_cluster_does_not_start_on_a_bucket_without_a_feature(start_cluster, mock_s3):
     list_in_directory_order(mock_s3)
     with pytest.raises(ExpungeError, match="ascending order"):

@@ -11,8 +11,9 @@ from typing import Any
 
 from expunge.config import ProcessSettings
 from expunge.control.state.deltas import apply_view_delta
-from expunge.errors import ForbiddenError, UnavailableError
+from expunge.errors import ForbiddenError, InvalidInputError, UnavailableError
 from expunge.protocol import PollSweep, Request, SweepView
+from expunge.services.bucket_check import BucketChecker
 from expunge.services.identity import create_identity
 from expunge.services.leader_client import LeaderClient
 from expunge.services.store.bucket_directory import BucketDirectory
@@ -36,7 +37,6 @@ from expunge.services.store.references import References
 from expunge.services.store.repairer import Repairer
 from expunge.services.store.restore_service import create_restore_handlers
 from expunge.services.store.sweeper import Sweeper
-from expunge.services.store.upload_check import check_upload_bucket
 from expunge.services.store.write_behind import WriteBehind
 from expunge.services.sums.protocol import ClusterLayout, GetClusterLayout
 from expunge.services.worker.relay import WorkerRelay, list_relay_tokens
@@ -47,6 +47,7 @@ from expunge.storage.objects.files import get_objects_directory
 from expunge.storage.objects.inventory import RecoverBatches, RecoveredBatches, find_last_attempt_id
 from expunge.storage.objects.protocol import GetCatchUpWaitReason, ReportCorruptCopy, UploadObject
 from expunge.storage.objects.restore_files import delete_restore_files, write_restore_marker
+from expunge.storage.quorum_view import open_quorum_view
 from expunge.transport.rpc import Handler, RpcPool, RpcServer
 
 logger = logging.getLogger(__name__)
@@ -96,6 +97,12 @@ class Store:
         handlers = self._service.get_handlers() | {GetClusterLayout: self._get_cluster_layout}
         if settings.is_restoring:
             handlers |= create_restore_handlers(settings, self._disk_id, self._directory, self._service.is_swept)
+        self._quorum_view = open_quorum_view(settings)
+        self._bucket_checker: BucketChecker | None = None
+        if cluster.s3 and not settings.is_restoring and not settings.is_local_cluster:
+            self._bucket_checker = BucketChecker(
+                cluster.s3, settings.secrets, Path(settings.node_directory).parent, pool
+            )
         # A restore makes the claim itself, since only it knows the incarnation.
         self._prefix_claim = open_prefix_claim(settings)
         self._bucket: tuple[BucketDirectory, Sweeper] | None = None
@@ -108,7 +115,7 @@ class Store:
                 options.late_upload_seconds,
             )
             self._bucket = (directory, Sweeper(directory, self._references, self._objects))
-            handlers[UploadObject] = functools.partial(self._upload_object, directory, pool)
+            handlers[UploadObject] = functools.partial(self._upload_object, directory)
             handlers[ReportCorruptCopy] = functools.partial(self._record_suspect_key, directory)
         handlers[RecoverBatches] = functools.partial(self._recover_batches, bucket)
         self._catalog_writer = CatalogWriter(settings.node_directory, bucket)
@@ -130,6 +137,8 @@ class Store:
         node = self._settings.node
         async with contextlib.AsyncExitStack() as stack:
             stack.callback(self._watcher.close)
+            if self._bucket_checker is not None:
+                stack.callback(self._bucket_checker.close)
             for resource in (self._objects, self._directory, self._write_behind, self._relay, self._server):
                 stack.push_async_callback(resource.close)
             # The port is bound first, so that a second process of this node fails before it touches a file.
@@ -202,8 +211,13 @@ class Store:
         assert self._prefix_claim is not None
         await self._prefix_claim.claim_prefix(create_claim(self._settings, self._references.view.incarnation))
 
-    async def _upload_object(self, directory: BucketDirectory, pool: RpcPool, request: UploadObject) -> None:
-        await check_upload_bucket(self._settings, pool)
+    async def _upload_object(self, directory: BucketDirectory, request: UploadObject) -> None:
+        if self._bucket_checker is not None:
+            try:
+                await self._bucket_checker.check_marker()
+                await self._bucket_checker.check_majority(self._quorum_view.get_quorum(), self._settings.node.name)
+            except InvalidInputError as error:  # The supervisor stops this node, and the caller tries another store.
+                raise UnavailableError(str(error)) from error
         await directory.upload_object(request)
 
     async def _record_suspect_key(self, directory: BucketDirectory, request: ReportCorruptCopy) -> None:

@@ -13,7 +13,7 @@ from obstore.store import S3Store
 
 from expunge.config import S3Config
 from expunge.errors import InvalidInputError, NotFoundError, UnavailableError
-from expunge.storage.bucket.s3_client import create_store, delete_keys, translate_errors
+from expunge.storage.bucket.s3_client import create_store, delete_keys, format_url, translate_errors
 
 logger = logging.getLogger(__name__)
 
@@ -40,7 +40,9 @@ async def check_bucket_features(section: str, config: S3Config) -> None:
         with contextlib.suppress(UnavailableError):
             await delete_keys(store, written_keys)
     if feature:
-        raise InvalidInputError(f"[cluster.{section}] {config} lacks a feature that Expunge needs: {feature}")
+        raise InvalidInputError(
+            f"[cluster.{section}] {format_url(config)} lacks a feature that Expunge needs: {feature}"
+        )
 
 
 async def _find_missing_feature(store: S3Store, written_keys: list[str]) -> str | None:

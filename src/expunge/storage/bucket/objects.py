@@ -113,7 +113,7 @@ class Bucket:
     async def delete(self, keys: Sequence[str]) -> None:
         """Delete `keys`, some of which may be absent."""
         await self._check_safety()
-        await delete_keys(self._store, keys)
+        await delete_keys(self._store, keys, is_verified=True)
 
     async def _check_safety(self) -> None:
         async with self._safety_check_lock:

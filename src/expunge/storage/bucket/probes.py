@@ -1,4 +1,4 @@
-"""Empty objects with random names, which no earlier copy of the bucket has. See `cluster/bucket_confirmation.py`.
+"""Empty objects with random names, which no earlier copy of the bucket has. See `services/bucket_check.py`.
 
 PREFIX/FINGERPRINT-probes/RANDOM     exists while a node checks that a peer sees its bucket
 PREFIX/FINGERPRINT-markers/RANDOM    is never deleted, because a node may return to a snapshot that names it
@@ -13,13 +13,14 @@ import obstore
 from expunge.config import S3Config, Secrets
 from expunge.errors import NotFoundError, UnavailableError
 from expunge.storage.bucket.prefixes import format_key_fingerprint
-from expunge.storage.bucket.s3_client import create_store, delete_keys, translate_errors
+from expunge.storage.bucket.s3_client import create_store, delete_keys, format_url, translate_errors
 
 
 class BucketProbes:
     """Every method raises UnavailableError if the bucket does not answer."""
 
     def __init__(self, config: S3Config, secrets: Secrets, timeout_seconds: float) -> None:
+        self.url = format_url(config)
         self._fingerprint = format_key_fingerprint(secrets)
         self._store = create_store(config, "", timeout_seconds, retry_timeout_seconds=0)
 

@@ -82,6 +82,10 @@ def create_store(
         )
 
 
+def format_url(config: S3Config) -> str:
+    return f"{config.endpoint}/{config.bucket}/{config.prefix}"
+
+
 def _read_authorities(ca_file: str) -> bytes:
     try:
         ssl.create_default_context(cafile=ca_file)  # obstore ignores a file without a certificate.
@@ -90,14 +94,20 @@ def _read_authorities(ca_file: str) -> bytes:
         raise InvalidInputError(f"the bucket's {ca_file=} is not a readable PEM certificate: {error}") from error
 
 
-async def delete_keys(store: S3Store, keys: Sequence[str]) -> None:
-    """Delete `keys`, some of which may be absent, with one request each. The first failure ends the deletion."""
+async def delete_keys(store: S3Store, keys: Sequence[str], is_verified: bool = False) -> None:
+    """Delete `keys`, some of which may be absent, with one request each. The first failure ends the deletion.
+
+    obstore takes an error document with status 200 for a success. With `is_verified`, a GET must miss each key too.
+    """
     remaining_keys = iter(keys)
 
     async def delete_remaining_keys() -> None:
         for key in remaining_keys:
             with contextlib.suppress(NotFoundError), translate_errors():
                 await obstore.delete_async(store, key)
+                if is_verified:
+                    await obstore.get_async(store, key)  # This does not wait for the body.
+                    raise S3Error(f"S3: {key} is still readable after its DELETE has returned")
 
     try:
         async with asyncio.TaskGroup() as tasks:
