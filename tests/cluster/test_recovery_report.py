@@ -83,7 +83,7 @@ def test_restore_never_promotes_a_deleted_ensemble(start_cluster, tmp_path):
     # An erasure list is checked against the stored records, which have not yet been copied to `second`.
     cluster.signal_processes(signal.SIGSTOP, role="trainer")
     arguments = ["--file", "-", "--wait", "acknowledged", "--data-directory", cluster.data_directory]
-    get_json_output("erase", *arguments, stdin="@ann:example.org\n")
+    assert get_json_output("erase", *arguments, stdin="@ann:example.org\n", expected_status=3)["has_match"] is False
     cluster.signal_processes(signal.SIGCONT, role="trainer")
     with cluster.create_client() as client:
         check_ensembles(client, old_records, ["default", "second"])
