@@ -203,6 +203,8 @@ JobReport = FinishShardJob | FinishAudit | FinishCopy
 class FailJob(Request[None], frozen=True):
     attempt_id: int
     message: str
+    # The job raised UnavailableError, which says nothing about the model or the records.
+    is_transient: bool = False
 
 
 # Predictors
