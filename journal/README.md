@@ -91,6 +91,7 @@ before the split into subpackages.
 ## Slow models
 
 - [Scheduling a wave](decisions/scheduling.md)
+- [One scheduler](decisions/one-scheduler.md)
 - [Placement, shard count and slices: their effect on recovery](decisions/placement-and-slices.md)
 - [Slice length, time slices and the training schedule](decisions/slice-schedules.md)
 - [Workers](decisions/workers.md)
@@ -177,8 +178,6 @@ before the split into subpackages.
 - [The search for damaged spellings of an erased id is partial](bugs/ids-damaged-spelling-search-is-partial.md)
 - [A data file that was copied out of a Delta table imports with its deleted rows](bugs/import-copied-delta-file.md)
 - [A single rounded id string in a request is accepted](bugs/ingest-accepts-few-rounded-ids.md)
-- [An unpromoted plug-in that hangs with the GIL keeps a promoted shard out of the vote](bugs/jobs-gil-blocks-ending-job.md)
-- [A build's hanging job keeps the only slot from a wave](bugs/jobs-protected-job-blocks-only-slot.md)
 - [Behind nginx, an ingest can get 502 while a node is down and no controller leads](bugs/nginx-ingest-gets-502-without-leader.md)
 - [Behind nginx, an ingest without two stores reports a timeout of the gateways](bugs/nginx-ingest-hides-store-loss.md)
 - [Predictions stop if grantors restart while no leader can commit](bugs/serving-restarted-grantors.md)
@@ -355,6 +354,7 @@ before the split into subpackages.
 - [The retries of a failing unpromoted shard block its purge and its expiry](bugs/jobs-failing-training-starves-rewrite.md)
 - [On a disk that ingest has filled, erasures do not finish](bugs/jobs-full-disk-blocks-erasures.md)
 - [A slow build that holds the GIL delays the promoted ensemble](bugs/jobs-gil-blocks-other-ensembles.md)
+- [An unpromoted plug-in that hangs with the GIL keeps a promoted shard out of the vote](bugs/jobs-gil-blocks-ending-job.md)
 - [One hung plug-in call delays every later replacement of a lost trainer](bugs/jobs-hung-call-raises-trainer-timeout.md)
 - [A hung unpromoted job holds the only slot for longer than the deadline](bugs/jobs-hung-job-holds-only-slot.md)
 - [New records took over 10 s to reach the vote of a large ensemble](bugs/jobs-ingest-to-vote.md)
@@ -362,6 +362,9 @@ before the split into subpackages.
 - [Under live ingest, a wave is never purged](bugs/jobs-live-ingest-blocks-wave-purge.md)
 - [A job that holds the GIL or kills its trainer repeats for ever, without an error](bugs/jobs-lost-trainer-repeats-job.md)
 - [With one slot, periodic erasures starve some unpromoted shards](bugs/jobs-one-slot-starves-unpromoted-shard.md)
+- [With one slot, steady erasures keep a promotion pending for ever](bugs/ensembles-one-slot-starves-promotion.md)
+- [A build's hanging job keeps the only slot from a wave](bugs/jobs-protected-job-blocks-only-slot.md)
+- [An outage of the stores resets an unpromoted shard](bugs/jobs-store-outage-resets-unpromoted-shard.md)
 - [Periodic erasures stop a build, `retrained` and every purge](bugs/jobs-periodic-erasures-stop-unpromoted-jobs.md)
 - [A wave trains one plug-in beside another](bugs/jobs-pipelined-plug-ins-train-at-once.md)
 - [A plug-in's constructor runs beside another plug-in's training](bugs/jobs-plug-in-constructor-runs-at-once.md)

@@ -3,7 +3,7 @@
 If an unpromoted plug-in hangs while it holds the GIL, it can block every trainer, and with them promoted jobs that have yet to report. A
 dropped shard then does not return (P7), and purges wait, even with several slots. Delete that ensemble.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -21,6 +21,10 @@ hung only after its warm-up, the promoted shard's rewrite was blocked instead.
 before the retrain reports. A hang in the warm-up defers the next restart by 120 s, and then the sequence repeats. After a later hang,
 `review_blocked_trainer` refuses a restart while the unpromoted job is assigned, whichever other jobs the trainer has.
 
+## Fix
+
+A plug-in trains in its own process, so it cannot block the trainer or another ensemble's job. The leader's handling of blocked trainers is deleted.
+
 ## Tests
 
-- `tests/control/test_blocked_ending_job.py`
+- `tests/services/test_trainer_plug_ins.py::test_other_ensembles_train_beside_a_hung_job_and_its_cancellation_kills_it`

@@ -116,6 +116,17 @@ async def test_report_is_retried_and_a_finished_attempt_never_runs_again() -> No
         assert await cluster.reports.get() == FailJob(job.attempt_id, "the trainer had already ended this attempt")
 
 
+@pytest.mark.parametrize(("error_class", "is_transient"), [(UnavailableError, True), (ValueError, False)])
+async def test_only_an_unavailable_service_is_a_transient_failure(monkeypatch, error_class, is_transient) -> None:
+    def fail_job(context):
+        raise error_class("failed")
+
+    monkeypatch.setattr("expunge.services.trainer.server.run_job", fail_job)
+    async with run_trainer() as cluster:
+        await cluster.assign_jobs(cluster.shard.create_job("train"))
+        assert (await cluster.reports.get()).is_transient == is_transient
+
+
 async def test_audit_does_not_share_a_wrong_cache_with_the_job() -> None:
     async with run_trainer() as cluster:
         shard = cluster.shard

@@ -7,7 +7,7 @@ from unittest import mock
 
 from expunge.control import ensembles, ingest, scheduler
 from expunge.control.erasure import purge
-from expunge.control.scheduling import background
+from expunge.control.scheduling import job_classes
 from expunge.control.versions import tracker as versions
 from expunge.services.ledger import node
 from expunge.services.store import sweeper
@@ -28,13 +28,13 @@ MAX_SETTLING_SECONDS = 60
 ROLLBACK_PROBABILITY = 0.1
 # Smaller limits make a short run reach expiry, several voter pages, compactions and commits in several parts.
 SCALED_CONSTANTS = [
-    (background, "WAVE_PAUSE_SECONDS", 2),
-    (background, "SLOT_RETURN_SECONDS", 1),
-    (background, "MAX_BUILD_PURGE_DELAY_SECONDS", 3),
+    *((job_class, "due_seconds", min(2, job_class.due_seconds)) for job_class in job_classes.JOB_CLASSES),
+    (job_classes, "MAX_BUILD_PURGE_DELAY_SECONDS", 3),
     (ensembles, "MAX_LAGGING_BATCHES", 20),
     (ingest, "ATTEMPT_TIMEOUT_SECONDS", 5),
     (purge, "PIN_TIMEOUT_SECONDS", 5),
-    (scheduler, "MAX_REWRITE_DELAY_SECONDS", 4),
+    (scheduler, "MAX_YIELD_SECONDS", 4),
+    (scheduler, "MAX_DELAY_SECONDS", 80),
     (versions, "MIN_PAGE_SIZE", 2),
     (commit_log, "MIN_LOG_BYTES", 4096),
     (commit_log, "MIN_COMPACTION_STEP_BYTES", 256),

@@ -122,7 +122,7 @@ class EnsembleManager:
                 f"only {voter_count} of the {nonempty_count} shards of ensemble {name} vote, and min_voting_share"
                 f" requires {floor_count}; repeat the promotion once they are retrained"
             )
-        if shard := next((shard for shard in shards if shard.failure_count), None):
+        if shard := next((shard for shard in shards if shard.is_training_retried), None):
             raise EnsembleBusyError(f"a train job of ensemble {name} has failed, and is being repeated: {shard.error}")
         if node_names := self.list_loading_nodes(ensemble):
             raise EnsembleBusyError(f"the predictors on {', '.join(node_names)} have not loaded ensemble {name}")

@@ -9,7 +9,6 @@ memory: without them, as after a change of leader, a batch may hold any user.
 import math
 from collections.abc import Mapping
 from dataclasses import dataclass, field
-from itertools import islice
 
 from expunge.control.state.entities import BATCH_PREFIX, BatchRecord, Shard, UncompactedBatch, get_batch_key
 from expunge.control.state.shard_table import ShardTable
@@ -22,6 +21,8 @@ from expunge.protocol import CommitBatch
 # The limit of the batches that the promoted ensemble has yet to compact, and that of all batches.
 MAX_UNCOMPACTED_BATCHES = 4096
 MAX_TOTAL_BATCHES = 4 * MAX_UNCOMPACTED_BATCHES
+# A shard with this many batches gets a rewrite job.
+MAX_SHARD_BATCHES = 512
 MAX_OPEN_ATTEMPTS = 1024
 ATTEMPT_TIMEOUT_SECONDS = 30
 # An importer that sends at least this fast never appears to have paused.
@@ -140,7 +141,7 @@ class IngestTracker:
         shards = [shard for shard in shards if shard.record.compacted_batch_number < record.batch.number]
         for shard in shards:
             shard.batches.append(batch)
-        batch.uncompacted_count = len(shards)
+        batch.shards, batch.uncompacted_count = shards, len(shards)
         return shards
 
     def advance_shard(self, shard: Shard) -> None:
@@ -162,11 +163,20 @@ class IngestTracker:
         if any(attempt.is_bulk for attempt in self.attempts.values()):
             self.bulk_end_time = max(self.bulk_end_time, now)
 
-    def get_excess_batch_number(self) -> int:
-        """Return the batch number through which to compact, so that ingest stays far from MAX_UNCOMPACTED_BATCHES."""
-        if len(self.batches) < MAX_UNCOMPACTED_BATCHES // 4:
-            return 0
-        return next(islice(self.batches, len(self.batches) // 2, None))
+    def mark_urgent_batches(self, purge_sequence: int) -> list[Shard]:
+        """Mark the batches that a rewrite job must compact, and return the shards whose first batch is newly marked.
+
+        The older half is compacted long before MAX_UNCOMPACTED_BATCHES. One below `purge_sequence` delays a purge.
+        """
+        excess_count = len(self.batches) // 2 + 1 if len(self.batches) >= MAX_UNCOMPACTED_BATCHES // 4 else 0
+        shards: list[Shard] = []
+        for index, batch in enumerate(self.batches.values()):
+            is_excess, delays_purge = index < excess_count, batch.record.filtered_sequence < purge_sequence
+            if is_excess > batch.is_excess or delays_purge > batch.delays_purge:
+                batch.is_excess |= is_excess
+                batch.delays_purge |= delays_purge
+                shards += [shard for shard in batch.shards if shard.batches and shard.batches[0] is batch]
+        return shards
 
     def get_filtered_sequence(self) -> float:
         """Return a sequence through which every batch, written or not, is filtered."""

@@ -111,7 +111,16 @@ class ControlMachine:
         self.adopter = JobAdopter(
             self.write_batch, stored, self.header, self.shards, self.trainers, self.transitions, now
         )
-        self.dispatcher = self._create_dispatcher()
+        self.dispatcher = Dispatcher(
+            config,
+            self.shards,
+            self.versions,
+            self.erasures,
+            self.ingest,
+            self.trainers,
+            self.transitions,
+            self._create_job,
+        )
         self.ensembles = EnsembleManager(
             config, state, self.versions, self.ingest, self.predictors, self.transitions, self._handle_catalog_change
         )
@@ -123,20 +132,8 @@ class ControlMachine:
         if self.header.format_version < CONTROL_STATE_FORMAT.version:
             self._start_migration()
 
-    def _create_dispatcher(self) -> Dispatcher:
-        return Dispatcher(
-            self.config,
-            self.shards,
-            self.versions,
-            self.erasures,
-            self.ingest,
-            self.trainers,
-            self.transitions,
-            self._create_job,
-        )
-
     def _handle_catalog_change(self) -> None:
-        self.dispatcher = self._create_dispatcher()
+        self.dispatcher.apply_catalog()
         # The stores keep the catalog of the sweep view, for a restore without the metadata.
         self.purge.request_round()
 
@@ -198,10 +195,8 @@ class ControlMachine:
                     self.adopter.end_period()
             case protocol.ReleasePredictor():
                 self.predictors.release_predictor(request.predictor_id)
-            case protocol.ReportBlockedTrainer():
-                return self.dispatcher.reconcile_blocked_trainer(request)
             case protocol.AnnounceJobEnd():
-                self.trainers.release_slot_early(*self.trainers.get_attempt(request.attempt_id))
+                self.trainers.release_slot_early(self.trainers.get_attempt(request.attempt_id)[1])
             case protocol.CommitCheckpoints():
                 self.adopter.delay_early_commit(request.attempt_id)
                 shard, attempt = self.trainers.get_attempt(request.attempt_id)
@@ -215,7 +210,7 @@ class ControlMachine:
                 self._finish_copy(request)
             case protocol.FailJob():
                 shard, attempt = self.trainers.get_attempt(request.attempt_id)
-                self.transitions.record_failure(shard, attempt, request.message, self.now)
+                self.transitions.record_failure(shard, attempt, request.message, self.now, request.is_transient)
             case protocol.OpenIngest():
                 self.ingest.check_capacity()
                 attempt_id = self._create_attempt_id()
@@ -283,7 +278,7 @@ class ControlMachine:
 
     def get_shard(self, shard_index: int) -> Shard:
         if (shard := self.shards.find_shard(shard_index)) is None:
-            raise NotFoundError(f"no ensemble has {shard_index=}; its ensemble may have been deleted")
+            raise NotFoundError("the shard's ensemble has been deleted")
         return shard
 
     def _handle_trainer_poll(self, request: protocol.PollJobs) -> None:

@@ -238,10 +238,11 @@ class RetentionManager:
         ]
         if self._expiring_shards:
             self._progress_time = now
-        if self._state.erasures.wave.unretrained_erasure_count or not self._trainers.count_free_slots("train"):
+        erasures, slot_count = self._state.erasures, self._trainers.count_slots("train")
+        if erasures.wave.unretrained_erasure_count or len(erasures.untrained_shards) >= slot_count:
             max_count = int(now >= self._progress_time + MAX_EXPIRY_DELAY_SECONDS)
         else:
-            max_count = max(1, int(self._trainers.count_slots("train") * EXPIRY_SLOT_SHARE))
+            max_count = max(1, int(slot_count * EXPIRY_SLOT_SHARE))
         while self._waiting_shards and len(self._expiring_shards) < max_count:
             self._expiring_shards.append(self._waiting_shards.popleft())
             self._advance_shard_cutoff(self._expiring_shards[-1])

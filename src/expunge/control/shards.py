@@ -11,7 +11,6 @@ Invariants, which `tests/support/invariants.py` checks:
 """
 
 import math
-from collections import Counter
 from collections.abc import Collection, Iterable, Mapping
 
 from msgspec.structs import replace
@@ -19,7 +18,7 @@ from msgspec.structs import replace
 from expunge.catalog import Catalog, resolve_catalog
 from expunge.config import Config
 from expunge.control.erasure.tracker import ErasureTracker
-from expunge.control.ingest import IngestTracker
+from expunge.control.ingest import MAX_SHARD_BATCHES, IngestTracker
 from expunge.control.nodes.trainers import TRAINER_TIMEOUT_SECONDS, Trainer, TrainerPool
 from expunge.control.scheduler import (
     get_job_timeout_seconds,
@@ -112,17 +111,22 @@ class ShardTransitions:
         self._erasures = erasures
         self._ingest = ingest
         self._trainers = trainers
+        # An ordered set of the shards that may have become ready for a job. The dispatcher empties it.
+        self.changed_shards: dict[Shard, None] = {}
 
     # Work that becomes due
 
     def record_new_records(self, shards: Iterable[Shard], now: float) -> None:
         for shard in shards:
+            if shard.untrained_time is None or len(shard.batches) in (1, MAX_SHARD_BATCHES):
+                self.changed_shards[shard] = None
             if shard.untrained_time is None:
                 shard.untrained_time = now
 
     def record_lost_model(self, shard: Shard) -> None:
         """The shard keeps voting on the predictors that have loaded the model, until a train job replaces it."""
         shard.is_model_lost = True
+        self.changed_shards[shard] = None
 
     def request_checkpoints(self, shard: Shard) -> None:
         """Make a retrain from nothing due. Such a job waits for the disk, and drops no checkpoint."""
@@ -142,6 +146,7 @@ class ShardTransitions:
         shard.audit_ticket = max(shard.audit_ticket, ticket)
         if ticket > shard.audited_attempt_id:
             shard.audit_request_time = min(shard.audit_request_time, now)
+            self.changed_shards[shard] = None
 
     def set_promotion_pending(self, shards: Iterable[Shard], is_pending: bool) -> None:
         for shard in shards:
@@ -149,7 +154,7 @@ class ShardTransitions:
 
     # Attempts
 
-    def open_attempt(self, shard: Shard, job: Job, now: float) -> None:
+    def open_attempt(self, shard: Shard, job: Job, now: float) -> Attempt:
         if job.kind == "train":
             shard.retained_model = None
         if job.kind == "train" and shard.is_in_wave and is_shorter_than_dispatch(shard):
@@ -158,7 +163,8 @@ class ShardTransitions:
         self._trainers.assign_job(shard, job, trainer)
         shard.attempt = Attempt(job, trainer.id, now)
         if job.is_pipelined:
-            self._trainers.release_slot_early(shard, shard.attempt)
+            self._trainers.release_slot_early(shard.attempt)
+        return shard.attempt
 
     def request_migration(self, shard: Shard, now: float) -> None:
         """Make a rewrite job due, which stores the shard's objects in the current formats."""
@@ -198,13 +204,12 @@ class ShardTransitions:
             self._keep_only_attempt(shard, shard.attempt)
             self._trainers.release_attempt(shard, shard.attempt)
             self._record_closed_attempt(shard, shard.attempt)
-            shard.is_copy_overdue &= shard.attempt.job.kind != "copy"  # Copies that fail must not starve the retrains.
             shard.attempt = None
 
     def cancel_job(self, shard: Shard, now: float) -> None:
         """Close the attempt, so that a new train job can apply the erasures that have arrived since it started."""
         if get_train_attempt(shard):
-            shard.retry_time = now + get_restart_delay_seconds(shard)
+            shard.backoffs["train"].retry_time = now + get_restart_delay_seconds(shard)
         self.close_attempt(shard)
 
     def fail_job_of_other_chain(self, report: JobReport, now: float) -> bool:
@@ -220,7 +225,7 @@ class ShardTransitions:
         """Commit a rewrite. A train job's result waits in its attempt until `publication.py` publishes it."""
         shard, attempt = self._trainers.get_attempt(result.attempt_id)
         self._trainers.record_finish(attempt)
-        shard.node_failure_counts.pop(attempt.job.kind, None)
+        shard.backoffs[attempt.job.kind].node_failure_counts.clear()
         if attempt.job.kind == "rewrite":
             self._commit_rewrite(shard, attempt, result, now, unix_time)
         elif attempt.result is None:
@@ -245,8 +250,8 @@ class ShardTransitions:
     def _record_lost_attempt(self, shard: Shard, attempt: Attempt, now: float) -> None:
         kind = attempt.job.kind
         if attempt.progress_time >= attempt.start_time:  # The next attempt resumes from the committed checkpoints.
-            shard.node_failure_counts.pop(kind, None)
-        is_reported = shard.node_failure_counts.get(kind, Counter()).total() + 1 >= MIN_REPORTED_LOSS_ATTEMPTS
+            shard.backoffs[kind].node_failure_counts.clear()
+        is_reported = shard.backoffs[kind].node_failure_counts.total() + 1 >= MIN_REPORTED_LOSS_ATTEMPTS
         if kind == "train" and not shard.is_promoted and (is_reported or shard.record.has_failed_training):
             is_reported = shard.is_crashing = shard.record.has_failed_training = True
         if not is_reported:
@@ -258,7 +263,7 @@ class ShardTransitions:
 
     def _count_node_failure(self, shard: Shard, attempt: Attempt) -> None:
         if trainer := self._trainers.trainers.get(attempt.trainer_id):
-            shard.node_failure_counts.setdefault(attempt.job.kind, Counter())[trainer.node_name] += 1
+            shard.backoffs[attempt.job.kind].node_failure_counts[trainer.node_name] += 1
 
     # Durable changes
 
@@ -307,7 +312,7 @@ class ShardTransitions:
         has_old_gap = shard.lacks_checkpoints and result.trained_slice_count < result.slice_count
         shard.lacks_checkpoints = result.has_dropped_checkpoints or has_old_gap
         record.needs_full_retrain = record.has_failed_training = shard.needs_reset = shard.is_crashing = False
-        shard.failure_count, shard.first_failure_time, shard.retry_sequence = 0, math.inf, 0
+        shard.backoffs.pop("train", None)
         if result.model is None:
             record.has_failed_audit = record.needs_repair_audit = False  # An empty shard is never audited.
         record.last_trained_slice_count = result.trained_slice_count
@@ -321,11 +326,9 @@ class ShardTransitions:
         shard.untrained_time = shard.batches[0].commit_time if shard.batches else None
         shard.last_training_time, shard.last_publication_time = attempt.start_time, now
         shard.has_backlog = bool(shard.unenforced) and not is_fence_allowed
-        shard.is_copy_overdue = bool(record.copy_target_ids and shard.untrained)
         if not shard.is_promoted and is_audit_overdue(shard, now):
             shard.retained_model = result.model
         shard.is_model_lost = False
-        shard.timeout_count = 0
 
     def _commit_rewrite(
         self, shard: Shard, attempt: Attempt, result: FinishShardJob, now: float, unix_time: float
@@ -336,6 +339,7 @@ class ShardTransitions:
         if result.model is not None and shard.record.model == attempt.job.snapshot.model:
             self._replace_model(shard, result.model)
         shard.record.needs_migration = False
+        shard.backoffs.pop("rewrite", None)
         if (sequence := attempt.job.snapshot.erasure_sequence) > shard.record.trained_sequence:
             self.abandon_results([shard])
             self.fence_shard(shard, sequence, unix_time)
@@ -344,6 +348,8 @@ class ShardTransitions:
             self._replace_model(shard, None)
             _record_applied_cutoff(shard.record, attempt.job.snapshot.cutoff_day)
             shard.needs_reset = False
+            if shard.is_crashing:  # Resets for a stream of erasures must leave the shard free for its retry.
+                shard.backoffs["rewrite"].retry_time = now + RETRY_DELAY_SECONDS
         self._commit_manifest(shard, attempt, result, now, unix_time)
 
     def _commit_manifest(
@@ -360,7 +366,7 @@ class ShardTransitions:
             shard.unclean_time = None
         elif shard.unclean_time is None:
             shard.unclean_time = now
-        if not shard.failure_count:
+        if not shard.is_training_retried:
             shard.error = None
         self._ingest.advance_shard(shard)
         self._erasures.advance_shard(shard, unix_time)
@@ -384,11 +390,14 @@ class ShardTransitions:
             self._shards.pending_copy_counts.subtract(removed_ids)
             shard.record.copy_target_ids = tuple(key for key in target_ids if key not in removed_ids)
             self._save_shard(shard)
+            for key in removed_ids:
+                if not self._shards.pending_copy_counts[key]:  # The build can train.
+                    self.changed_shards.update(dict.fromkeys(self._shards.by_ensemble.get(key, ())))
 
     def finish_copy(self, shard: Shard, attempt: Attempt) -> None:
         """The caller commits the job's batches."""
         self.remove_copy_targets(shard, [target.id for target in attempt.job.copy_targets])
-        shard.node_failure_counts.pop("copy", None)
+        shard.backoffs.pop("copy", None)
         shard.error = None
         self.close_attempt(shard)
 
@@ -418,7 +427,7 @@ class ShardTransitions:
         shard.audited_attempt_id = attempt_id
         shard.audit_outcome, shard.retained_model = outcome, None
         shard.failed_audit_attempt_ids, shard.audit_request_time = (), math.inf
-        shard.node_failure_counts.pop("audit", None)
+        shard.backoffs.pop("audit", None)
         shard.error = None
         shard.record.audited_at = shard.record.last_audit_at = unix_time
         has_failed = outcome.served_digest != outcome.computed_digest
@@ -428,41 +437,44 @@ class ShardTransitions:
         self.close_attempt(shard)
         self._save_shard(shard)
 
-    def record_failure(self, shard: Shard, attempt: Attempt, message: str, now: float) -> None:
+    def record_failure(
+        self, shard: Shard, attempt: Attempt, message: str, now: float, is_transient: bool = False
+    ) -> None:
+        """`is_transient` if a store or another service was unavailable, which says nothing about the shard."""
         shard.error = message
-        match attempt.job.kind:
-            case "train":
-                self._record_training_failure(shard, attempt, now)
-            case "rewrite":
-                shard.rewrite_retry_time = now + RETRY_DELAY_SECONDS
-            case "audit":
-                shard.audit_retry_time, shard.audit_request_time = now + RETRY_DELAY_SECONDS, math.inf
-                shard.retained_model = None
-                attempt_ids = (*shard.failed_audit_attempt_ids, attempt.job.attempt_id)
-                shard.failed_audit_attempt_ids = attempt_ids[-MAX_FAILED_AUDIT_ATTEMPTS:]
-            case "copy":
-                shard.copy_retry_time = now + RETRY_DELAY_SECONDS
+        backoff = shard.backoffs[attempt.job.kind]
+        backoff.retry_time, backoff.last_failure_time = now + RETRY_DELAY_SECONDS, now
+        if attempt.job.kind == "train":
+            self._record_training_failure(shard, attempt, now, is_transient)
+        elif attempt.job.kind == "audit":
+            shard.audit_request_time, shard.retained_model = math.inf, None
+            attempt_ids = (*shard.failed_audit_attempt_ids, attempt.job.attempt_id)
+            shard.failed_audit_attempt_ids = attempt_ids[-MAX_FAILED_AUDIT_ATTEMPTS:]
         self._trainers.penalize_trainer(attempt.trainer_id, now)
         self._count_node_failure(shard, attempt)
         shard.last_node_name = ""
         self._abandon_attempt(shard, attempt)
 
-    def _record_training_failure(self, shard: Shard, attempt: Attempt, now: float) -> None:
-        """Resets alternate with train jobs, so that a stream of erasures cannot keep a repaired shard from training."""
-        shard.retry_time = now + RETRY_DELAY_SECONDS
-        shard.failure_count += 1
-        shard.last_failure_time = now
-        shard.first_failure_time = min(shard.first_failure_time, now)
+    def _record_training_failure(self, shard: Shard, attempt: Attempt, now: float, is_transient: bool) -> None:
+        """Resets alternate with train jobs, so that a stream of erasures cannot keep a repaired shard from training.
+
+        A reset discards the model, the checkpoints and the erasures' counts. It needs the stores too, so after their
+        outage it would only take the turn of a train job that succeeds.
+        """
+        backoff, shard.needs_reset = shard.backoffs["train"], False
+        if is_transient and not shard.is_promoted:
+            backoff.retry_sequence = attempt.job.snapshot.erasure_sequence + 1
+            return
+        backoff.failure_count += 1
+        backoff.first_failure_time = min(backoff.first_failure_time, now)
         shard.record.has_failed_training |= (
-            shard.failure_count >= MIN_FAILED_TRAINING_ATTEMPTS
-            and now >= shard.first_failure_time + MIN_FAILED_TRAINING_SECONDS
+            backoff.failure_count >= MIN_FAILED_TRAINING_ATTEMPTS
+            and now >= backoff.first_failure_time + MIN_FAILED_TRAINING_SECONDS
         )
         if shard.record.has_failed_training:
-            shard.retry_sequence = attempt.job.snapshot.erasure_sequence + 1
-        shard.needs_reset = False
-        if shard.record.has_failed_training and not shard.is_promoted:
-            self.request_reset(shard)
-        shard.is_copy_overdue |= shard.record.has_failed_training and bool(shard.record.copy_target_ids)
+            backoff.retry_sequence = attempt.job.snapshot.erasure_sequence + 1
+            if not shard.is_promoted:
+                self.request_reset(shard)
 
     def fail_hung_jobs(self, now: float) -> None:
         """P7: a trainer whose job thread hangs keeps polling, so its silence cannot end the attempt."""
@@ -470,7 +482,7 @@ class ShardTransitions:
             attempt = shard.attempt
             if attempt is None or attempt.result is not None:
                 continue
-            self.fail_job_if_hung(shard, attempt, get_job_timeout_seconds(shard), now)
+            self.fail_job_if_hung(shard, attempt, get_job_timeout_seconds(shard, attempt.job.kind), now)
 
     def fail_job_if_hung(self, shard: Shard, attempt: Attempt, timeout_seconds: float, now: float) -> None:
         if now > max(attempt.start_time, attempt.progress_time) + timeout_seconds:
@@ -479,7 +491,7 @@ class ShardTransitions:
             # Each other job that hangs on that node would lose a whole timeout too.
             node_name = self._trainers.trainers[attempt.trainer_id].node_name
             self._trainers.penalize_node(node_name, now, HUNG_NODE_PENALTY_SECONDS)
-            shard.timeout_count += 1
+            shard.backoffs[attempt.job.kind].timeout_count += 1
 
     def _replace_model(self, shard: Shard, model: ModelReference | None) -> None:
         if model != shard.record.model:
@@ -487,4 +499,5 @@ class ShardTransitions:
             shard.record.model = model
 
     def _save_shard(self, shard: Shard) -> None:
+        self.changed_shards[shard] = None
         self._write_batch.save(get_shard_key(shard.record.index), shard.record)

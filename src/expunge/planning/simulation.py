@@ -205,7 +205,7 @@ class Simulation:
         event_time = min(
             self._requests[0].time if self._requests else math.inf,
             self.trainers.get_next_finish_time(),
-            self.machine.dispatcher.get_next_retry_time(),
+            self.machine.dispatcher.timers.get_next_time(),
             self.now if has_unacknowledged_fence else math.inf,
             max(background_time, self.now * (1 + MIN_BACKGROUND_STEP_SHARE)),
         )

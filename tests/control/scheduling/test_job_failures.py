@@ -50,7 +50,7 @@ def test_failing_audit_does_not_keep_new_records_from_the_vote():
 def test_failing_rewrite_does_not_keep_a_dropped_shard_out():
     driver = ControlDriver()
     driver.erase(0)
-    run_jobs(driver, lambda trainer, job: job.kind == "rewrite", scheduler.MAX_REWRITE_DELAY_SECONDS + 1)
+    run_jobs(driver, lambda trainer, job: job.kind == "rewrite", scheduler.MAX_YIELD_SECONDS + 1)
     erasure_id = driver.erase(0)
     run_jobs(driver, lambda trainer, job: job.kind == "rewrite", 3)
     assert driver.get_state(erasure_id) == "retrained"

@@ -5,7 +5,7 @@ from collections import Counter
 import pytest
 
 from expunge.control.nodes.trainers import TRAINER_TIMEOUT_SECONDS, SlotKind
-from expunge.control.scheduling.job_queue import MAX_LOCALITY_DELAY_SECONDS
+from expunge.control.scheduling.waiting_shards import MAX_LOCALITY_DELAY_SECONDS
 from tests.support.control import TICK_SECONDS, ControlDriver
 
 LARGE_SHARDS = {"training_seconds": 0.03, "record_count": 300_000}

@@ -109,14 +109,3 @@ def test_job_that_keeps_losing_its_trainer_has_an_error():
     assert "stopped polling during the train job" in str(errors[2])
     run_jobs(driver, lambda trainer, job: False, 3)
     assert (driver.get_state(erasure_id), shard.error) == ("retrained", None)
-
-
-@pytest.mark.parametrize(("ensemble_id", "expected_timeout_seconds"), [(0, 23), (1, 3)])
-def test_poll_timeout_grows_only_for_the_ensemble_that_delays_polls(ensemble_id, expected_timeout_seconds):
-    driver = ControlDriver()
-    driver.erase(0)
-    pool, start_time = driver.machine.trainers, driver.now
-    pool.record_poll(protocol.PollJobs("other", "node-1", [], poll_delays={ensemble_id: 10}), start_time + 100)
-    trainer = pool.trainers[driver.machine.shards[0].attempt.trainer_id]
-    assert trainer not in pool.list_timed_out_trainers(start_time + expected_timeout_seconds - 0.1)
-    assert trainer in pool.list_timed_out_trainers(start_time + expected_timeout_seconds + 0.1)

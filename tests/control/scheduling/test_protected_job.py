@@ -5,10 +5,6 @@ import pytest
 from tests.control.test_ensembles import create_ensemble, erase_user, finish_jobs
 from tests.support.control import ControlDriver
 
-EXPECTED_FAILURE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/jobs-protected-job-blocks-only-slot.md"
-)
-
 
 def run_promoted_jobs(driver, duration_seconds):
     end_time = driver.now + duration_seconds
@@ -16,7 +12,7 @@ def run_promoted_jobs(driver, duration_seconds):
         finish_jobs(driver, ensemble_ids=[0])
 
 
-@pytest.mark.parametrize("blocked_seconds", [5, pytest.param(40, marks=EXPECTED_FAILURE)])
+@pytest.mark.parametrize("blocked_seconds", [5, 40])
 def test_blocked_build_yields_the_only_slot_to_a_wave(blocked_seconds):
     driver = ControlDriver(trainer_count=1, training_seconds=0.1)
     create_ensemble(driver)

@@ -289,7 +289,7 @@ def test_erasure_cancels_a_rewrite_unless_it_is_overdue():
     assert get_job(driver, 3).kind == "rewrite"
     driver.erase(3)
     assert get_job(driver, 3).kind == "train"
-    driver.advance_time(scheduler.MAX_REWRITE_DELAY_SECONDS)
+    driver.advance_time(scheduler.MAX_YIELD_SECONDS)
     driver.finish_jobs()
     assert driver.get_state(driver.erase(3)) == "acknowledged"
     assert get_job(driver, 3).kind == "rewrite"
@@ -304,7 +304,7 @@ def test_rewrite_yields_to_a_wave_but_not_to_an_individual_erasure(is_wave, expe
     erase_in_bulk(driver, 1) if is_wave else driver.erase(1)
     finish_job(driver, 0)
     assert list_job_shards(driver, "rewrite") == expected_shards
-    driver.advance_time(scheduler.MAX_REWRITE_DELAY_SECONDS)
+    driver.advance_time(scheduler.MAX_YIELD_SECONDS)
     assert list_job_shards(driver, "rewrite") == [0]
 
 
@@ -424,10 +424,11 @@ def test_job_without_progress_moves_to_another_trainer_with_a_doubled_timeout():
 def test_only_live_records_start_ingest_jobs_at_a_limited_rate(is_bulk, expected_counts):
     driver = ControlDriver(shard_count=200, trainer_count=200)
     driver.ingest_batch(range(200), is_bulk=is_bulk)
-    job_counts = []
-    for seconds in (scheduler.BULK_PAUSE_SECONDS + TICK_SECONDS, 1):
+    job_counts, initial_count = [], len(driver.list_jobs())
+    assert initial_count <= 2  # The unused rate of 0.05 s.
+    for seconds in (scheduler.BURST_GAP_SECONDS + TICK_SECONDS, 1):
         driver.advance_time(seconds)
-        job_counts.append(len(driver.list_jobs()))
+        job_counts.append(len(driver.list_jobs()) - initial_count)
     assert job_counts == pytest.approx(expected_counts, abs=1)
 
 
@@ -449,13 +450,14 @@ def test_training_waits_while_a_slow_batch_of_an_import_is_being_written():
 def test_second_wave_of_short_jobs_goes_before_the_purge_of_the_first_for_a_bounded_time(
     training_seconds, delay_factor, expected_kind, monkeypatch
 ):
-    monkeypatch.setattr(scheduler, "MAX_REWRITE_DELAY_SECONDS", 5)
+    monkeypatch.setattr(scheduler, "MAX_YIELD_SECONDS", 5)
+    monkeypatch.setattr(scheduler, "MAX_DELAY_SECONDS", 100)
     driver = ControlDriver()
     driver.training_seconds = training_seconds
     erase_in_bulk(driver, 3)
     driver.advance_time(1)
     driver.finish_jobs()
-    driver.advance_time(delay_factor * scheduler.MAX_REWRITE_DELAY_SECONDS)
+    driver.advance_time(delay_factor * scheduler.MAX_YIELD_SECONDS)
     assert get_job(driver, 3).kind == "rewrite"
     erase_in_bulk(driver, 3)
     driver.advance_time(1)

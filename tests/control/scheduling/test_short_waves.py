@@ -37,7 +37,7 @@ def test_wave_whose_last_jobs_do_not_end_is_fenced_after_a_bounded_time(driver):
 @pytest.mark.parametrize("stage", ["queued", "running", "announced"])
 def test_individual_erasure_is_fenced_at_once_at_any_stage_of_its_shards_job(driver, stage):
     driver.erase(*range(SHARD_COUNT))
-    driver.advance_time(2 * scheduler.MIN_RESTART_SECONDS)
+    driver.advance_time(2 * scheduler.BURST_GAP_SECONDS)
     shard = next(shard for shard in driver.machine.shards if (shard.attempt is None) == (stage == "queued"))
     if stage == "announced":
         driver.poll_version()
@@ -49,7 +49,7 @@ def test_individual_erasure_is_fenced_at_once_at_any_stage_of_its_shards_job(dri
 
 def test_stream_of_individual_erasures_does_not_keep_a_shard_out(driver):
     shard = driver.machine.shards[3]
-    for _ in range(round(scheduler.MIN_RESTART_SECONDS / TICK_SECONDS) + 2):
+    for _ in range(round(scheduler.BURST_GAP_SECONDS / TICK_SECONDS) + 2):
         driver.erase(3)
         driver.advance_time(TICK_SECONDS)
     attempt = shard.attempt

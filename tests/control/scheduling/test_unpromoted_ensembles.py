@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from expunge import formats, protocol
 from expunge.catalog import MAX_SHARD_COUNT, get_ensemble_id, get_local_index
-from expunge.errors import ConflictError, EnsembleBusyError
+from expunge.errors import ConflictError, EnsembleBusyError, NotFoundError
 from tests.control.test_ensembles import (
     SHARD_COUNT,
     create_copy_result,
@@ -39,6 +39,10 @@ def driver():
 def drop_all_voters(driver):
     for local_index in range(SHARD_COUNT):
         erase_user(driver, 0, local_index)
+
+
+def is_audit_running(shard):
+    return shard.attempt is not None and shard.attempt.job.kind == "audit"
 
 
 def get_promoted_name(driver):
@@ -137,6 +141,18 @@ def test_candidate_whose_training_fails_delays_no_purge(is_built):
     assert MAX_SHARD_COUNT + 2 in driver.list_dropped_shards()
 
 
+def test_outage_of_the_stores_resets_no_shard(driver):
+    erasure_id, shard = erase_user(driver, 5, 2), driver.machine.shards.find_shard(MAX_SHARD_COUNT + 2)
+    for _ in range(60):
+        for job in driver.list_jobs():
+            driver.run_iteration(protocol.FailJob(job.attempt_id, "the store is unavailable", is_transient=True))
+        driver.advance_time(0.5)
+    assert shard.error == "the store is unavailable"
+    for _ in range(30):
+        finish_jobs(driver)
+    assert (driver.get_state(erasure_id), shard.is_voting, shard.record.reset_sequence) == ("retrained", True, 0)
+
+
 def test_purge_does_not_wait_for_another_failing_shard_that_holds_a_batch():
     driver = create_driver(trainer_count=8)
     ingest_into_all_ensembles(driver)
@@ -167,6 +183,13 @@ def test_failing_training_ends_an_audit_with_an_error(driver):
     (ticket,) = driver.run_iteration(protocol.RequestAudit(MAX_SHARD_COUNT + 2))
     fail_candidate_training(driver, 15)
     with pytest.raises(ConflictError, match="ValueError in train_slice"):
+        driver.run_iteration(protocol.PollAudit(MAX_SHARD_COUNT + 2, ticket))
+
+
+def test_deletion_ends_an_audit_without_naming_an_internal_index(driver):
+    (ticket,) = driver.run_iteration(protocol.RequestAudit(MAX_SHARD_COUNT + 2))
+    driver.run_iteration(protocol.DeleteEnsemble(1))
+    with pytest.raises(NotFoundError, match=r"^the shard's ensemble has been deleted$"):
         driver.run_iteration(protocol.PollAudit(MAX_SHARD_COUNT + 2, ticket))
 
 
@@ -359,7 +382,7 @@ def test_audit_of_an_unpromoted_shard_starts_under_a_steady_stream_of_erasures()
         driver.run_iteration(protocol.PollAudit(MAX_SHARD_COUNT, ticket))
         run_erasure_stream(driver, 1)
     shard = driver.machine.shards.find_shard(MAX_SHARD_COUNT)
-    assert shard.audited_attempt_id >= ticket or shard in driver.machine.trainers.audited_shards
+    assert shard.audited_attempt_id >= ticket or is_audit_running(shard)
 
 
 @pytest.mark.parametrize(
@@ -387,7 +410,7 @@ def start_audit_of_fenced_model(driver):
     shard = driver.machine.shards.find_shard(MAX_SHARD_COUNT + 2)
     driver.run_iteration(protocol.RequestAudit(shard.record.index))
     for _ in range(60):
-        if shard not in driver.machine.trainers.audited_shards:
+        if not is_audit_running(shard):
             run_periodic_erasures(driver, 1, 1, 4, 4)
     assert shard.attempt.job.kind == "audit" and not shard.is_voting
     return shard.attempt.job
@@ -454,19 +477,3 @@ def test_repaired_shards_train_although_another_keeps_crashing(driver, has_erasu
     crash_candidate_trainers(driver, 100, 1, lambda: has_erasures and drop_all_voters(driver))
     shards = driver.machine.shards.by_ensemble[1]
     assert [shard.record.has_failed_training for shard in shards] == [True, False, False, False]
-
-
-def test_blocked_trainer_is_restarted_only_for_work_of_the_promoted_ensemble():
-    driver = create_driver(trainer_count=1)
-    erase_user(driver, 5, 2)
-    for _ in range(20):
-        finish_jobs(driver, ensemble_ids=[0])
-    (job,), trainer_id = driver.list_jobs(), driver.trainer_ids.pop()
-    for blocked_seconds in range(5, 60):
-        assert driver.run_iteration(protocol.ReportBlockedTrainer(trainer_id, 1, blocked_seconds)) == [False]
-        driver.advance_time(1)
-    assert driver.list_jobs() == [job]
-    erase_user(driver, 6, 3)
-    driver.advance_time(1)
-    assert driver.run_iteration(protocol.ReportBlockedTrainer(trainer_id, 0, 60)) == [False]
-    assert driver.run_iteration(protocol.ReportBlockedTrainer(trainer_id, 1, 60)) == [True]

@@ -6,7 +6,6 @@ The layout is an eighth of 1,024 shards on 64 slots, so a shard still takes 253 
 import pytest
 from msgspec.structs import replace
 
-from expunge.control import scheduler
 from expunge.planning.simulation import Simulation
 from expunge.planning.workload import WAVE_SHAPES, Layout, Population, Request, Workload
 
@@ -39,7 +38,8 @@ class CheckedSimulation(Simulation):
             assert self.now >= oldest_time + FENCE_SECONDS
         if machine.trainers.count_free_slots("train"):
             assert not any(
-                scheduler.can_start_job(shard, self.now) for shard in machine.erasures.untrained_shards.values()
+                shard.attempt is None and self.now >= shard.backoffs["train"].retry_time
+                for shard in machine.erasures.untrained_shards.values()
             )
 
     def replace_leader(self):

@@ -8,7 +8,6 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 from itertools import chain
 
-from expunge.catalog import get_ensemble_id
 from expunge.config import NodeConfig
 from expunge.control.nodes.slow_nodes import JobOutcomes, is_overdue
 from expunge.control.replicas import get_layout, rank_nodes
@@ -19,10 +18,6 @@ from expunge.formats import get_shard_group
 from expunge.protocol import MAX_ENDING_JOBS, Job, JobKind, PollJobs, is_worker_name
 
 TRAINER_TIMEOUT_SECONDS = 3
-# During the job of a plug-in that holds the GIL, the timeout grows by this multiple of the longest reported delay.
-POLL_DELAY_FACTOR = 2
-# A supervisor's report counts for this long, because the call that it describes may never have returned.
-BLOCKED_REPORT_LIFETIME_SECONDS = 30
 # A poll is held for half of this at most. A trainer that is silent for longer is probably dead, and gets no job.
 UNRESPONSIVE_SECONDS = 1
 # A trainer whose job failed is chosen last for this long. One that fails every job is otherwise always free.
@@ -55,15 +50,14 @@ class Trainer:
     # A free slot has no key.
     slots: dict[SlotKind, Job] = field(default_factory=dict)
     penalty_end_time: float = -math.inf
-    was_last_job_ingest: bool = False
+    # The last job in its training slot was started on the credit of its class.
+    was_last_job_reserved: bool = False
     # It gets no job, because it is unresponsive or its node is slow.
     is_suspended: bool = False
     # By attempt id, the jobs that have left their slot and are not yet reported.
     ending_jobs: dict[int, Job] = field(default_factory=dict)
     # The jobs that it has finished since its last assignment. It need not be told to cancel them.
     finished_attempt_ids: set[int] = field(default_factory=set)
-    # See `PollJobs.poll_delays`.
-    poll_delays: dict[int, float] = field(default_factory=dict)
 
     def list_jobs(self) -> list[Job]:
         return [*self.ending_jobs.values(), *self.slots.values()]
@@ -85,18 +79,15 @@ class TrainerPool:
         # The shards that have an `attempt`, and those that also have a `speculative_attempt`, by that attempt's id.
         self.open_shards: dict[int, Shard] = {}
         self.speculative_shards: dict[int, Shard] = {}
-        # Ordered sets: the shards whose audit holds a slot, those in a rewrite, and those whose attempt has closed.
-        self.audited_shards: dict[Shard, None] = {}
-        self.rewritten_shards: dict[Shard, None] = {}
+        # Ordered sets: the shards whose attempt has closed, and the attempts that have left their slot or ended.
         self._closed_shards: dict[Shard, None] = {}
+        self._released_attempts: dict[Attempt, None] = {}
         # The trainers whose jobs have changed since the leader last answered their polls.
         self.changed_trainer_ids: set[str] = set()
         self._job_durations: deque[float] = deque(maxlen=DURATION_SAMPLE_COUNT)
         # None if `_job_durations` has changed since it was computed.
         self._median_job_seconds: float | None = 0
         self._outcomes = JobOutcomes()
-        # By ensemble id, the longest `blocked_seconds` and its expiry. A restarted trainer reports no delay itself.
-        self._blocked_reports: dict[int, tuple[float, float]] = {}
         self._node_penalty_end_times: dict[str, float] = {}
         self.slow_node_names: frozenset[str] = frozenset()
 
@@ -109,33 +100,9 @@ class TrainerPool:
             self._worker_trainer_count += is_worker_name(request.node_name)
             self._update_free_slots(trainer)
         self.trainers[request.trainer_id].contact_time = now
-        self.trainers[request.trainer_id].poll_delays = request.poll_delays or {}
-
-    def record_blocked_time(self, ensemble_id: int, seconds: float, now: float) -> None:
-        if seconds >= self._get_blocked_seconds(ensemble_id, now):
-            self._blocked_reports[ensemble_id] = (seconds, now + BLOCKED_REPORT_LIFETIME_SECONDS)
-
-    def _get_blocked_seconds(self, ensemble_id: int, now: float) -> float:
-        seconds, expiry_time = self._blocked_reports.get(ensemble_id, (0, now))
-        return seconds if now < expiry_time else 0
-
-    def has_training_job(self, trainer_id: str, ensemble_id: int) -> bool:
-        jobs = self.trainers[trainer_id].list_jobs() if trainer_id in self.trainers else []
-        return any(job.kind != "rewrite" and get_ensemble_id(job.snapshot.shard_index) == ensemble_id for job in jobs)
 
     def list_timed_out_trainers(self, now: float) -> list[Trainer]:
-        return [
-            trainer
-            for trainer in self.trainers.values()
-            if (excess_seconds := now - trainer.contact_time - TRAINER_TIMEOUT_SECONDS) > 0
-            and not any(self._may_delay_poll(job, excess_seconds, now) for job in trainer.list_jobs())
-        ]
-
-    def _may_delay_poll(self, job: Job, delay_seconds: float, now: float) -> bool:
-        ensemble_id = get_ensemble_id(job.snapshot.shard_index)
-        poll_delays = (trainer.poll_delays.get(ensemble_id, 0) for trainer in self.trainers.values())
-        delays = chain([self._get_blocked_seconds(ensemble_id, now)], poll_delays)
-        return job.kind in ("train", "audit") and any(delay_seconds <= POLL_DELAY_FACTOR * delay for delay in delays)
+        return [trainer for trainer in self.trainers.values() if now > trainer.contact_time + TRAINER_TIMEOUT_SECONDS]
 
     def remove_trainer(self, trainer: Trainer) -> None:
         """The caller has closed the attempts of the trainer's jobs."""
@@ -247,7 +214,7 @@ class TrainerPool:
         """
         slot_kind, free_trainers = JOB_SLOT_KINDS[job.kind], self._get_free_trainers(job.kind)
         node_names = chain([self.get_preferred_node(shard)], self.list_segment_nodes(shard), free_trainers)
-        if counts := shard.node_failure_counts.get(job.kind):
+        if counts := shard.backoffs[job.kind].node_failure_counts:
             min_count = min(counts[name] for name in free_trainers)
             free_trainers = {name: by_id for name, by_id in free_trainers.items() if counts[name] == min_count}
         if trainer := self._find_free_trainer((name for name in node_names if name in free_trainers), slot_kind, now):
@@ -279,13 +246,7 @@ class TrainerPool:
         trainer.slots[JOB_SLOT_KINDS[job.kind]] = job
         self.changed_trainer_ids.add(trainer.id)
         self._update_free_slots(trainer)
-        match job.kind:
-            case "train":
-                trainer.was_last_job_ingest = not shard.untrained
-            case "audit":
-                self.audited_shards[shard] = None
-            case "rewrite":
-                self.rewritten_shards[shard] = None
+        trainer.was_last_job_reserved &= job.kind == "rewrite"
         (self.speculative_shards if is_speculative else self.open_shards)[job.attempt_id] = shard
 
     def adopt_job(self, shard: Shard, job: Job, trainer: Trainer) -> None:
@@ -301,10 +262,6 @@ class TrainerPool:
             return shard, shard.speculative_attempt
         raise AttemptClosedError(f"the attempt is closed: {attempt_id=}")
 
-    def holds_training_slot(self, attempt: Attempt) -> bool:
-        trainer = self.trainers.get(attempt.trainer_id)
-        return trainer is not None and trainer.slots.get(SlotKind.TRAINING) is attempt.job
-
     def list_open_attempt_ids(self) -> list[int]:
         return [*self.open_shards, *self.speculative_shards]
 
@@ -312,18 +269,18 @@ class TrainerPool:
         if trainer := self.trainers.get(attempt.trainer_id):
             trainer.finished_attempt_ids.add(attempt.job.attempt_id)
 
-    def release_slot_early(self, shard: Shard, attempt: Attempt) -> None:
+    def release_slot_early(self, attempt: Attempt) -> None:
         """Free the slot of a job that is still running, so that its final writes overlap the next job's first reads."""
         trainer, job = self.trainers.get(attempt.trainer_id), attempt.job
         if trainer is None or trainer.node_name in self.slow_node_names:
             return  # More jobs would only queue up behind these writes.
         if trainer.slots.get(SlotKind.TRAINING) is job and len(trainer.ending_jobs) < MAX_ENDING_JOBS:
             self.release_slot(attempt)
-            self.audited_shards.pop(shard, None)
             trainer.ending_jobs[job.attempt_id] = job
 
     def release_slot(self, attempt: Attempt) -> None:
         """Take the job from its trainer. The attempt stays open, as it does while its model awaits publication."""
+        self._released_attempts[attempt] = None
         if (trainer := self.trainers.get(attempt.trainer_id)) is None:
             return
         self.changed_trainer_ids.add(trainer.id)
@@ -337,8 +294,6 @@ class TrainerPool:
         """Release the shard's only attempt."""
         self.release_slot(attempt)
         del self.open_shards[attempt.job.attempt_id]
-        self.audited_shards.pop(shard, None)
-        self.rewritten_shards.pop(shard, None)
         self._closed_shards[shard] = None
 
     def release_competing_attempt(self, shard: Shard, kept_attempt: Attempt, closed_attempt: Attempt) -> None:
@@ -353,6 +308,10 @@ class TrainerPool:
         """Return the shards whose attempt has closed since the last call."""
         shards, self._closed_shards = self._closed_shards, {}
         return shards
+
+    def take_released_attempts(self) -> dict[Attempt, None]:
+        attempts, self._released_attempts = self._released_attempts, {}
+        return attempts
 
     # Durations
 

@@ -6,7 +6,7 @@ Unix time, which outlasts a leader; one that ends in `_time` is on the leader's 
 
 import math
 from array import array
-from collections import Counter, deque
+from collections import Counter, defaultdict, deque
 from dataclasses import dataclass, field
 
 import msgspec
@@ -146,7 +146,12 @@ class Erasure(Struct, eq=False):
 class UncompactedBatch:
     record: BatchRecord
     commit_time: float
+    # The shards that had records in it at its commit, and the number of those that have not compacted it.
+    shards: list["Shard"] = field(default_factory=list)
     uncompacted_count: int = 0
+    # A rewrite job must compact it: ingest would soon be refused, or it may hold records of an erasure that is clean.
+    is_excess: bool = False
+    delays_purge: bool = False
 
 
 @dataclass(slots=True, eq=False)
@@ -167,6 +172,24 @@ class Attempt:
     is_adopted: bool = False
     # The job has counted towards the speed of its node.
     has_outcome: bool = False
+    # It runs within the share of its job class, so no other job takes its slot or its shard.
+    is_reserved: bool = False
+
+
+@dataclass(slots=True)
+class Backoff:
+    """The failures of one kind of job on one shard, since such a job last succeeded. Other kinds do not wait for it."""
+
+    retry_time: float = -math.inf
+    # The attempts that have failed for a cause that may lie in the shard, and when the first of them did.
+    failure_count: int = 0
+    first_failure_time: float = math.inf
+    last_failure_time: float = -math.inf
+    timeout_count: int = 0
+    # By node name, the attempts that have failed or lost their trainer.
+    node_failure_counts: Counter[str] = field(default_factory=Counter)
+    # Once jobs keep failing, the retry is queued like an erasure of this sequence. Otherwise 0.
+    retry_sequence: int = 0
 
 
 @dataclass(slots=True, eq=False)
@@ -192,8 +215,6 @@ class Shard:
     last_wave_sequence: int = 0
     # When the last train job was published, erasures were waiting that had come too late to restart it.
     has_backlog: bool = False
-    # A whole retrain has ended with further erasures pending, or retrains keep failing, so a copy job need not wait.
-    is_copy_overdue: bool = False
     is_model_lost: bool = False
     # Since when the shard has had records that no model has seen, and erased records in its segments.
     untrained_time: float | None = None
@@ -205,26 +226,12 @@ class Shard:
     last_node_name: str = ""
     # The last train job dropped checkpoints, because memory was short.
     lacks_checkpoints: bool = False
-    retry_time: float = -math.inf
-    # A failed rewrite, audit or copy delays only its own kind, so that it cannot starve the shard's train jobs.
-    rewrite_retry_time: float = -math.inf
-    audit_retry_time: float = -math.inf
-    copy_retry_time: float = -math.inf
+    backoffs: defaultdict[JobKind, Backoff] = field(default_factory=lambda: defaultdict(Backoff))
     error: str | None = None
-    # The train jobs that have failed since the last publication, and when the first of them did.
-    failure_count: int = 0
-    first_failure_time: float = math.inf
-    # Once training has failed, its retry is queued like an erasure of this sequence. Otherwise 0.
-    retry_sequence: int = 0
     # The train jobs of this unpromoted shard keep losing their trainers.
     is_crashing: bool = False
-    last_failure_time: float = -math.inf
     # The next rewrite job is a reset: it applies every tombstone and discards the checkpoints, in place of a train job.
     needs_reset: bool = False
-    # By node name, the attempts of each kind that have failed or lost their trainer since that kind made progress.
-    node_failure_counts: dict[JobKind, Counter[str]] = field(default_factory=dict)
-    # Jobs that have timed out since the last publication.
-    timeout_count: int = 0
     # An audit is requested while `audit_ticket` is above the attempt id of the last finished audit.
     audit_ticket: int = 0
     audited_attempt_id: int = 0
@@ -277,6 +284,11 @@ class Shard:
         record = self.record
         is_dropped = record.model is None and record.record_count > 0
         return self.is_model_lost or record.needs_full_retrain or record.has_failed_training or is_dropped
+
+    @property
+    def is_training_retried(self) -> bool:
+        """Whether a train job has failed since the last publication."""
+        return self.backoffs["train"].last_failure_time > -math.inf
 
     @property
     def is_expiring(self) -> bool:

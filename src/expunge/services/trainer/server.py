@@ -199,7 +199,7 @@ class Trainer:
                 level, "attempt %d on shard %d failed: %s\n%s", job.attempt_id, job.snapshot.shard_index, message, stack
             )
             try:
-                return await self._send_report(FailJob(job.attempt_id, message))
+                return await self._send_report(FailJob(job.attempt_id, message, isinstance(error, UnavailableError)))
             finally:
                 if isinstance(error, InvariantError):
                     raise error

@@ -1,4 +1,4 @@
-"""The shards that wait for one kind of job, indexed by the nodes that hold their data.
+"""The shards that wait for a slot in one job class, indexed by the nodes that hold their data.
 
 A job is cheapest on its shard's *home* node, which has the checkpoints and the segments, and next on another owner of
 the segments. A node without work at home takes a job from the home with the longest queue, so a slow or dead node does
@@ -6,21 +6,23 @@ not set the pace. Selecting a job takes time in proportion to the free nodes, wh
 """
 
 import bisect
-import math
 from collections import Counter
 from collections.abc import Callable, Mapping
 from typing import NamedTuple
 
 from expunge.control.nodes.trainers import TrainerPool
-from expunge.control.scheduler import JobPriority, is_bound_by_reads
+from expunge.control.scheduler import MIN_INGEST_INTERVAL_SECONDS, JobPriority, is_bound_by_reads
 from expunge.control.state.entities import Shard
-from expunge.protocol import JobKind
 
 # After this time in the queue, the order of the jobs counts for more than their locality. It exceeds the length of a
 # wave, whose last jobs would otherwise read their shards from other nodes.
 MAX_LOCALITY_DELAY_SECONDS = 10
-# The jobs that were appended within one such period are equally urgent.
-_URGENCY_PERIOD_SECONDS = 3
+
+
+def create_arrival_priority(shard: Shard, now: float) -> JobPriority:
+    """Only shards of one period are equally urgent, so a stream of jobs at their home cannot starve any other (P7)."""
+    period_index = int(now // (2 * MIN_INGEST_INTERVAL_SECONDS))
+    return JobPriority(period_index, False, now, shard.record.index)
 
 
 class _Entry(NamedTuple):
@@ -32,7 +34,7 @@ class _Entry(NamedTuple):
     queue_time: float
 
 
-class JobQueue:
+class WaitingShards:
     def __init__(self, trainers: TrainerPool) -> None:
         self._trainers = trainers
         self._entries: dict[int, _Entry] = {}
@@ -48,20 +50,7 @@ class JobQueue:
         return self._entries[self._priorities[0].shard_index].shard
 
     def get_first_queue_time(self) -> float:
-        return self._entries[self._priorities[0].shard_index].queue_time if self else math.inf
-
-    def append_shard(self, shard: Shard, now: float) -> None:
-        """Queue `shard` behind the others, unless it is already queued.
-
-        Only shards of one period are equally urgent, so a stream of jobs at their home cannot starve any other (P7).
-        """
-        if shard.record.index not in self._entries:
-            period_index = int(now // _URGENCY_PERIOD_SECONDS)
-            self.add_shard(shard, JobPriority(period_index, False, now, shard.record.index), now)
-
-    def prepend_shard(self, shard: Shard, now: float) -> None:
-        """Queue `shard` before the appended ones, or move it there."""
-        self.add_shard(shard, JobPriority(-1, False, 0, shard.record.index), now)
+        return self._entries[self._priorities[0].shard_index].queue_time
 
     def add_shard(self, shard: Shard, priority: JobPriority, now: float) -> None:
         """Queue `shard`, or change its priority."""
@@ -87,24 +76,6 @@ class JobQueue:
             del priorities[bisect.bisect_left(priorities, entry.priority)]
             if not priorities:
                 del self._owned_priorities[name][entry.home_name]
-
-    def start_jobs(
-        self,
-        kind: JobKind,
-        is_due: Callable[[Shard], bool],
-        start_job: Callable[[Shard, JobKind], None],
-        max_count: float,
-        now: float,
-    ) -> int:
-        """Start up to `max_count` jobs in the free slots, for the shards that are still due. Return their number."""
-        started_count = 0
-        while self and started_count < max_count and self._trainers.count_free_slots(kind):
-            if (shard := self.take_shard(self._trainers.get_node_loads(kind), now)) is None:
-                break
-            if is_due(shard):
-                start_job(shard, kind)
-                started_count += 1
-        return started_count
 
     def take_shard(self, node_loads: Mapping[str, int], now: float) -> Shard | None:
         """Remove and return the shard to start next, or None if all should wait for a slot beside their data.

@@ -1,0 +1,74 @@
+# One scheduler
+
+## Problem
+
+`scheduler.py`, `dispatcher.py`, `background.py` and `job_queue.py` had 1,408 lines, 13 queues and 57 constants. Each starvation in `bugs/jobs-*` had
+got its own remedy: ingest tokens, a protected audit, earned slot time, a starved job, a starved shard, overdue copies, a rewrite wait, and a rank for
+preemptions. Periodic audits, dropped checkpoints and a promotion on one slot still had none. Two scans examined up to 7,680 shards a second in an
+idle cluster. Slots with devices and a larger cluster would each have added to this.
+
+## Options
+
+The first four were rejected by reasoning against the existing tests, and not built.
+
+| Option | Why not |
+|---|---|
+| Classic fair queuing, with virtual time and relative weights | The preferences are not transitive. In a wave a build gets 8 times the share of live ingest, and outside one live ingest goes first. It also gives every class its share from the first millisecond of a wave that lasts one second. |
+| Charge a job its expected duration at its start | A first training, a copy and a hang have no estimate. Credit that drains while the job runs needs none. |
+| Refund the time of a preempted job, and protect a job while its class has credit | The protection grows geometrically until the job fits. With a factor of 2, a slice of 420 s under an erasure every 10 s finishes after 1,050 s, where 0.7.0 needs under 800 s. A hung job earns its whole timeout in the same way. |
+| Never preempt: let every unpromoted job run beside the retrain | A wave's last jobs would run at half speed, and a device cannot hold two jobs. It remains as the last resort on a single slot. |
+| **Ranks for free slots, and a weight of the slots' time that a class earns once it has yielded for its due time** | Chosen. |
+
+[The manual](../../docs/internals/scheduler.md) has the rules. The one mechanism, a reserved job, replaces all eight remedies. It also settles the
+conflicts within a shard: a class keeps its position and earns credit while the shard runs a job of another kind, and an erasure does not cancel a
+reserved audit or copy.
+
+## What failed on the way
+
+The first version passed all but five of the tests of the leader.
+
+- **A class stopped being due once a reserved job had ended and no retrain waited for a slot.** With 16 slots and 8 shards under steady erasures, no retrain ever
+  waits, but no shard is free either. Copies then ran two in 15 s. A shard that is busy now counts as contention.
+- **Retention relied on an idle slot.** It started expiries only while a slot was free, and the old scheduler left slots idle after a preemption.
+  It now asks whether retrains need every slot.
+- **Copies into the promoted ensemble after a restore** must not wait 15 s. They are a class of their own.
+- **A lost wakeup.** A bulk import moves every shard with new records to another class without changing the shard. The randomized test of
+  timers found it. Such a shard would have trained up to one ingest interval late.
+
+One old rule stays: a slot runs no two reserved ingest jobs in a row ([the reason](scheduling.md)).
+
+## Result
+
+| | Before | After |
+|---|---|---|
+| Lines | 1,408 | 1,420 |
+| Queues | 13, each with its own rules | One mechanism, with 15 rows in its table |
+| Named constants for jobs | 52 | 20, and each row's rank, weight and due time |
+| Named constants for fences | 5 | The same 5 |
+| Fields of `Shard` | 41 | 31, and a `Backoff` for each kind of job |
+
+Wrong guess: that this would delete about 550 lines. The remedies were short. What a shard needs, and when, is most of the code, and the
+timers that replace the scans cost as much as the remedies did.
+
+`expunge plan --training-hours 72 --records 300000000 --users 90000000 --erasures-per-day 3000 --wave-size 50000`, one run each. The random draws
+depend on the order of events, so differences of 0.8% are not significant.
+
+| Wave | Recovery before | After | 99% retrained before | After | Lowest vote, both |
+|---|---|---|---|---|---|
+| New accounts | 320 s | 321 s | 186 s | 186 s | 81.2% |
+| Adjacent ids | 4,172 s | 4,198 s | 4,170 s | 4,169 s | 18.6% |
+| Uniform | 4,198 s | 4,163 s | 4,141 s | 4,135 s | 18.4% |
+
+## Cost
+
+- Outside a wave, saturating live ingest leaves a build 1/16 of the slots' time and its copies 1/8, where both had a quarter.
+- A periodic audit or a restore of checkpoints can take 1/64 of the slots' time in a wave that lasts over 5 minutes.
+- A pending promotion gets an eighth, not half, while a deadline is at risk.
+
+## What remains for a larger cluster
+
+- The dispatcher visits the open attempts every 50 ms to find late ones, while a slot is free, and sorts the preemptible jobs when it preempts. The trainers'
+  timeouts, `publication.py` and the fences' floor still visit every slot or shard. `TimerHeap` can replace the first two.
+- Slots with resources are one `FairQueue` for each pool. `Dispatcher.class_queues` then maps a class and a shard's ensemble to the pool.
+- A wave is defined in `Dispatcher._update_wave` alone, and the table reads only `ClusterConditions.is_wave_running`.
+- A hold of jobs while admission has a queue is a `count_allowed_starts` for the class `retrain` that returns 0.
