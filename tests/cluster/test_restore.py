@@ -14,7 +14,6 @@ import pytest
 from expunge.errors import RolledBackError, UnavailableError
 from expunge.formats import EPOCH_SHIFT
 from expunge.recovery.history import SKIPPED_EPOCH_COUNT
-from expunge.services.controller.version_reservation import RESERVED_VERSION_COUNT
 from tests.support.commands import get_json_output, run_expunge
 from tests.support.disks import (
     create_canary,
@@ -222,6 +221,7 @@ def test_refused_restore_changes_nothing(start_cluster, tmp_path):
         for user_id in ("u0", "u1"):
             client.erase([user_id], wait="purged")
         version = client.wait_until_settled(WAIT_SECONDS).version
+        scores = client.predict(TEXTS).scores
     assert "running" in run_restore(cluster, backup, expected_status=1)["error"]
     assert (
         "not an empty" in run_expunge("backup", "--data-directory", cluster.data_directory, "--output", backup).stderr
@@ -274,7 +274,10 @@ def test_refused_restore_changes_nothing(start_cluster, tmp_path):
     assert read_files(cluster.data_directory, OBJECT_PATTERN) == old_objects
     cluster.start()
     with cluster.create_client() as client:
-        assert client.predict(TEXTS, timeout_seconds=WAIT_SECONDS).version == version + RESERVED_VERSION_COUNT
+        # A restore would begin a new epoch. A start skips a range of versions for each controller that tried to lead.
+        prediction = client.predict(TEXTS, timeout_seconds=WAIT_SECONDS)
+        assert prediction.version >= version and prediction.version >> EPOCH_SHIFT == version >> EPOCH_SHIFT
+        assert prediction.scores == scores
 
 
 @pytest.mark.parametrize("state", ["acknowledged", "purged"])

@@ -52,9 +52,11 @@ SECRETS = Secrets(
 
 
 def find_free_port() -> int:
-    with socket.socket() as probe:
-        probe.bind(("127.0.0.1", 0))
-        return probe.getsockname()[1]
+    """Leave a port in TIME_WAIT: for a minute no other socket gets it, but a server with SO_REUSEADDR can bind it."""
+    with socket.create_server(("127.0.0.1", 0)) as listener, socket.create_connection(listener.getsockname()) as client:
+        listener.accept()[0].close()
+        client.recv(1)
+        return listener.getsockname()[1]
 
 
 class FakeReducers(RpcPool):
