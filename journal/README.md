@@ -15,6 +15,7 @@ before the split into subpackages.
 - [One grammar for erasure lists, and a count for the rest](decisions/list-grammar.md)
 - [Reading users' files](decisions/file-import.md)
 - [The schema is declared](decisions/declared-schema.md)
+- [Stored ids are scanned once](decisions/damaged-id-scan.md)
 - [Exports that import as what they were](decisions/export-round-trip.md)
 - [Deleted rows and missing ids in a source](decisions/deleted-rows.md)
 - [Hashes of users and records](decisions/record-hashes.md)
@@ -175,7 +176,6 @@ before the split into subpackages.
 
 - [An outage of the ledger archive delays acknowledgments past the deadline](bugs/archive-outage-delays-acknowledgment.md)
 - [After a loss of checkpoints, a backup can identify a purged user](bugs/backup-lost-checkpoints-identify-purged-user.md)
-- [The search for damaged spellings of an erased id is partial](bugs/ids-damaged-spelling-search-is-partial.md)
 - [A data file that was copied out of a Delta table imports with its deleted rows](bugs/import-copied-delta-file.md)
 - [A single rounded id string in a request is accepted](bugs/ingest-accepts-few-rounded-ids.md)
 - [Behind nginx, an ingest can get 502 while a node is down and no controller leads](bugs/nginx-ingest-gets-502-without-leader.md)
@@ -192,6 +192,8 @@ before the split into subpackages.
 - [An unpromoted plug-in that hangs in its constructor delays the promoted retrains](bugs/jobs-hung-constructor.md)
 - [A plug-in's import runs beside another plug-in's training](bugs/jobs-plug-in-import-runs-at-once.md)
 - [One version gives two scores after a plug-in's pretrained weights change](bugs/models-pretrained-weights-change.md)
+- [The search for damaged spellings of an erased id is partial](bugs/ids-damaged-spelling-search-is-partial.md)
+- [A phone number that has lost its `+` is another user](bugs/ids-lost-sign-is-another-user.md)
 - [A damaged kernel cache stopped every start](bugs/start-damaged-kernel-cache.md)
 - [Under Python 3.13, a cluster with an ordinary private authority had no leader](bugs/certificates-strict-python.md)
 - [Behind nginx, the log of an access request names only the proxy](bugs/access-log-names-the-proxy.md)

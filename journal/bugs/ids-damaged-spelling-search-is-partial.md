@@ -2,7 +2,7 @@
 
 An acknowledgment over HTTP or the SDK has only `needs_id_search`, and does not report records under `2201.0`, if the search fails, is overloaded or times out (after 5 to 25 s). `expunge erase`, receipts and the SDK's wait for `retrained` have no such limit. Only `check-ids` finds uncommon spellings.
 
-Status: open.
+Status: fixed. The last section has the outcome; the others describe the earlier releases.
 
 ## Found by
 
@@ -37,3 +37,7 @@ The SDK's wait for `retrained` raises `UnavailableError` if the shard of a guess
 - tests/system/test_erasure_scope.py::test_erasure_of_a_long_list_does_not_succeed_while_a_damaged_spelling_has_records
 - tests/system/test_unfinished_id_search.py
 - tests/services/test_damaged_id_check.py, in which test_erasure_does_not_succeed_if_its_search_has_failed is expected to fail
+
+## Outcome
+
+[The stored ids of an older cluster are scanned once](../decisions/damaged-id-scan.md), for every spelling that names a user. A search that does not finish makes the reply 503. A new cluster needs no search.

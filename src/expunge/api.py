@@ -106,7 +106,7 @@ DEFER_ID_SEARCH_HEADER = "Expunge-Defer-Id-Search"
 
 
 class DeferredIdSearch(Struct, frozen=True):
-    """The field that a reply has in addition to those of ErasureInfo, if its search was deferred or did not finish."""
+    """The field that a reply has in addition to those of ErasureInfo, if its caller must search for damaged ids."""
 
     needs_id_search: bool = False
 

@@ -215,3 +215,10 @@ def create_error(code: str, message: str) -> ExpungeError:
             return error_type(message)
         error_types.extend(error_type.__subclasses__())
     return ExpungeError(message)
+
+
+def create_unfinished_search_error(erasure_id: str, cause: str) -> UnavailableError:
+    return UnavailableError(
+        f"erasure {erasure_id} is durable and proceeds, but the search for damaged spellings of its ids has not"
+        f" finished ({cause}). Repeat the request, or skip the search with verbatim_ids"
+    )

@@ -1,66 +1,168 @@
-"""The search for damaged spellings cannot withhold the reply to a durable erasure."""
+"""The reply to an erasure succeeds only if no damaged spelling has records, and most need no read of a record."""
 
 import asyncio
-from unittest.mock import AsyncMock, Mock
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
+import msgspec
+import pyarrow as pa
 import pytest
 
-from expunge.config import EnsembleConfig
+from expunge.catalog import create_default_catalog
+from expunge.config import Config, EnsembleConfig
+from expunge.data.records.placement import compute_shard_indexes
 from expunge.errors import DamagedIdError, UnavailableError
-from expunge.privacy.bodies import DamagedId
-from expunge.services.gateway import damaged_ids
-from expunge.services.gateway.erasure_requests import ErasureTargets
+from expunge.formats import EPOCH_SHIFT, VERSION_KEY, VersionHeader
+from expunge.services.gateway import damaged_ids, id_scan
+from expunge.storage.metadata.sqlite_metadata import SqliteMetadataStore
+
+SIGNED_ID, UNSIGNED_ID = "+15035550143", "15035550143"
+
+
+class FakeCluster:
+    """Real searches of several gateways, on one metadata store and a list of stored ids."""
+
+    def __init__(self, path, user_id_type, has_checked_ids, user_ids):
+        self.path, self.user_ids, self.epoch = path, list(user_ids), 0
+        self.config = Config(EnsembleConfig(shard_count=4, user_id_type=user_id_type, has_checked_ids=has_checked_ids))
+        self.read_indexes, self.tasks, self.read_error = [], [], None
+
+    def start_gateway(self):
+        ensemble = create_default_catalog(self.config.get_specification()).get_ensemble(None)
+        context = SimpleNamespace(
+            ensemble=self.config.ensemble,
+            tombstone_key=bytes(32),
+            settings=SimpleNamespace(sqlite_path=self.path, is_restoring=False),
+            fetch_ensemble=AsyncMock(return_value=ensemble),
+        )
+        search = damaged_ids.DamagedIdSearch(context)
+        search._reader.read_shards, search._reader.preview_erasure = self._read_shards, self._preview_erasure
+        self.tasks.append(asyncio.create_task(search.scan.run_scans()))
+        return search
+
+    async def ingest_ids(self, search, *user_ids):
+        await search.scan.record_signs(pa.chunked_array([user_ids], pa.large_string()), self.epoch)
+        self.user_ids += user_ids
+
+    async def start_epoch(self):
+        """A recovery on a new metadata store."""
+        self.epoch += 1
+        store, header = SqliteMetadataStore(self.path), VersionHeader(self.epoch << EPOCH_SHIFT, [])
+        await store.compare_and_write({}, {VERSION_KEY: msgspec.msgpack.encode(header)}, [("id-scan/", "id-scan0")])
+        await store.close()
+
+    async def _check_readable(self):
+        if self.read_error is TimeoutError:
+            await asyncio.Event().wait()
+        elif self.read_error:
+            raise self.read_error("no store answers")
+
+    async def _read_shards(self, ensemble, shard_indexes, read_shard, needs_all_records=False):
+        await self._check_readable()
+        ids = pa.array(self.user_ids, pa.large_string())
+        for index in shard_indexes:
+            self.read_indexes.append(index)
+            table = pa.table({"user_id": ids.filter(compute_shard_indexes(ids, self.config.ensemble) == index)})
+            read_shard(SimpleNamespace(positions=[0], iterate_remaining_records=lambda *_, t=table: [t]), index)
+
+    async def _preview_erasure(self, user_ids, part_index, part_count):
+        await self._check_readable()
+        return SimpleNamespace(matched_records=list(map(self.user_ids.count, user_ids)))
+
+
+@pytest.fixture
+async def create_cluster(tmp_path, monkeypatch):
+    monkeypatch.setattr(damaged_ids, "hash_users", lambda user_ids, *arguments: user_ids)
+    monkeypatch.setattr(id_scan, "RETRY_SECONDS", 0)
+    clusters = []
+
+    def create_cluster(user_id_type="auto", *, has_checked_ids, user_ids=()):
+        clusters.append(FakeCluster(tmp_path / "metadata.sqlite3", user_id_type, has_checked_ids, user_ids))
+        return clusters[-1]
+
+    yield create_cluster
+    for task in clusters[0].tasks:
+        task.cancel()
+        with pytest.raises(asyncio.CancelledError):
+            await task
+
+
+async def list_spellings(search, *user_ids):
+    return [item.user_id for item in await search.find_damaged_ids(user_ids)]
+
+
+@pytest.mark.parametrize("user_id", [SIGNED_ID, UNSIGNED_ID, "u1"])
+async def test_new_cluster_with_one_form_of_ids_reads_no_record(create_cluster, user_id):
+    cluster = create_cluster(has_checked_ids=True)
+    search, cluster.read_error = cluster.start_gateway(), UnavailableError
+    await cluster.ingest_ids(search, user_id)
+    assert not await search.needs_search([user_id])
+    await search.check_erasure("e1", [user_id], 10)
+
+
+@pytest.mark.parametrize(("erased_id", "other_id"), [(SIGNED_ID, UNSIGNED_ID), (UNSIGNED_ID, SIGNED_ID)])
+async def test_other_sign_is_found_whichever_gateway_stored_it(create_cluster, erased_id, other_id):
+    cluster = create_cluster(has_checked_ids=True)
+    search = cluster.start_gateway()
+    assert await list_spellings(search, erased_id) == []
+    await cluster.ingest_ids(cluster.start_gateway(), "u1", other_id)
+    assert await search.needs_search([erased_id])
+    assert await list_spellings(search, erased_id) == [other_id]
+    assert await list_spellings(search, erased_id, other_id) == []
+
+
+async def test_signs_are_known_again_after_a_recovery(create_cluster):
+    cluster = create_cluster(has_checked_ids=True)
+    search = cluster.start_gateway()
+    await cluster.ingest_ids(search, UNSIGNED_ID, "7.0")
+    await cluster.start_epoch()
+    assert await list_spellings(search, SIGNED_ID, "7") == [UNSIGNED_ID]
+    await search.scan.wait_for_result(cluster.epoch)
+    assert await list_spellings(search, SIGNED_ID) == [UNSIGNED_ID]
+    assert not await search.needs_search([UNSIGNED_ID, "7"])
+    # The gateway wrote this sign in the lost history too.
+    cluster.user_ids.clear()
+    await cluster.start_epoch()
+    await search.scan.wait_for_result(cluster.epoch)
+    await cluster.ingest_ids(search, UNSIGNED_ID)
+    assert await list_spellings(search, SIGNED_ID) == [UNSIGNED_ID]
+
+
+async def test_older_cluster_is_scanned_once_in_each_epoch(create_cluster):
+    cluster = create_cluster("string", has_checked_ids=False, user_ids=["7", "7.0", "b'7'", "8"])
+    assert await list_spellings(cluster.start_gateway(), "8") == []
+    search = cluster.start_gateway()
+    assert await list_spellings(search, "8") == []
+    assert sorted(cluster.read_indexes) == [0, 1, 2, 3]
+    assert await list_spellings(search, "7") == ["7.0", "b'7'"]
+    cluster.user_ids = ["8.0"]
+    assert await list_spellings(search, "7") == []
+    await cluster.start_epoch()
+    assert await list_spellings(search, "8") == ["8.0"]
+
+
+async def test_shard_with_too_many_damaged_ids_is_still_searched(create_cluster, monkeypatch):
+    monkeypatch.setattr(id_scan, "MAX_SHARD_HASH_COUNT", 2)
+    search = create_cluster(has_checked_ids=False, user_ids=[f"{index}.0" for index in range(40)]).start_gateway()
+    assert len(await list_spellings(search, *map(str, range(40)))) == 40
+
+
+async def test_last_id_of_a_long_list_is_searched(create_cluster):
+    search = create_cluster(has_checked_ids=False, user_ids=["'@ann"]).start_gateway()
+    with pytest.raises(DamagedIdError, match="1 records remain"):
+        await search.check_erasure("e1", [*map(str, range(20_000)), "@ann"], 10)
 
 
 @pytest.mark.parametrize("error_type", [TimeoutError, UnavailableError])
-def test_failed_search_is_logged_and_raises_no_error(monkeypatch, caplog, error_type):
-    async def fail_search(*arguments):
-        if error_type is TimeoutError:
-            await asyncio.Event().wait()
-        raise error_type("no store answers")
-
-    async def check_erasure():
-        check = damaged_ids.DamagedIdCheck(Mock(ensemble=EnsembleConfig(user_id_type="string")), Mock())
-        task = asyncio.create_task(check.process_searches())
-        await check.check_erasure("e1", ErasureTargets(["7"], [None], 0))
-        task.cancel()
-
-    monkeypatch.setattr(damaged_ids, "find_damaged_ids", fail_search)
+@pytest.mark.parametrize(("has_checked_ids", "user_id"), [(False, "7"), (True, SIGNED_ID)])
+async def test_erasure_does_not_succeed_if_its_search_has_failed(
+    create_cluster, monkeypatch, error_type, has_checked_ids, user_id
+):
     if error_type is TimeoutError:
         monkeypatch.setattr(damaged_ids, "SEARCH_TIMEOUT_SECONDS", 0.01)
-    asyncio.run(check_erasure())
-    assert [(record.erasure_id, record.error) for record in caplog.records] == [("e1", error_type.__name__)]
-
-
-async def check_with_search(monkeypatch, search, *id_lists, id_type="string"):
-    """Check `id_lists` concurrently, and return the exception, or None, of the first check that ends."""
-    monkeypatch.setattr(damaged_ids, "find_damaged_ids", search)
-    check = damaged_ids.DamagedIdCheck(Mock(ensemble=EnsembleConfig(user_id_type=id_type)), Mock())
-    tasks = [asyncio.create_task(check.process_searches())]
-    for user_ids in id_lists:
-        tasks.append(
-            asyncio.create_task(check.check_erasure("e1", ErasureTargets(user_ids, [None] * len(user_ids), 0)))
-        )
-    (task,), _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
-    return task.exception()
-
-
-def test_search_of_a_long_list_does_not_delay_a_short_one(monkeypatch):
-    async def search_short_lists(user_ids, *arguments):
-        if len(user_ids) > 1:
-            await asyncio.Event().wait()
-        return [DamagedId("7.0", 1)]
-
-    long_list = list(map(str, range(100, 9000)))
-    assert isinstance(asyncio.run(check_with_search(monkeypatch, search_short_lists, long_list, ["7"])), DamagedIdError)
-
-
-def test_last_id_of_a_long_list_is_searched(monkeypatch):
-    search, user_ids = AsyncMock(return_value=[DamagedId("'@ann", 1)]), [*map(str, range(20_000)), "@ann"]
-    assert isinstance(asyncio.run(check_with_search(monkeypatch, search, user_ids, id_type="auto")), DamagedIdError)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/ids-damaged-spelling-search-is-partial.md")
-def test_erasure_does_not_succeed_if_its_search_has_failed(monkeypatch):
-    search = AsyncMock(side_effect=UnavailableError("no store answers"))
-    assert asyncio.run(check_with_search(monkeypatch, search, ["7"])) is not None
+    cluster = create_cluster(has_checked_ids=has_checked_ids)
+    search, cluster.read_error = cluster.start_gateway(), error_type
+    await cluster.ingest_ids(search, UNSIGNED_ID)
+    assert await search.needs_search([user_id])
+    with pytest.raises(UnavailableError, match="e1 is durable and proceeds, but the search"):
+        await search.check_erasure("e1", [user_id], 10)

@@ -19,7 +19,7 @@ async def test_arrow_body_is_bulk_only_if_large(row_count, expected_is_bulk):
     with pa.ipc.new_stream(sink, table.schema) as writer:
         writer.write_table(table)
     leader = SimpleNamespace(call=AsyncMock(side_effect=OverloadedError("refused")))
-    ingestor = Ingestor(SimpleNamespace(ensemble=EnsembleConfig(), leader=leader))
+    ingestor = Ingestor(SimpleNamespace(ensemble=EnsembleConfig(), leader=leader), AsyncMock())
     with pytest.raises(OverloadedError):
         await ingestor.ingest_arrow(sink.getvalue().to_pybytes(), AsyncMock())
     leader.call.assert_awaited_once_with(OpenIngest(expected_is_bulk))

@@ -78,7 +78,9 @@ def encode_dictionary_body(dictionary_size):
 @pytest.mark.parametrize("dictionary_size", [1, 20], ids=["small body", "large body"])
 async def test_arrow_body_reserves_its_decoded_size(dictionary_size, monkeypatch):
     monkeypatch.setattr(ingest_budget, "MAX_WAIT_SECONDS", 0)
-    routes = CoreRoutes(Mock(ensemble=EnsembleConfig(), settings=Mock(memory_bytes=10_000_000 / MEMORY_SHARE)))
+    routes = CoreRoutes(
+        Mock(ensemble=EnsembleConfig(), tombstone_key=bytes(32), settings=Mock(memory_bytes=10_000_000 / MEMORY_SHARE))
+    )
     has_started, may_finish = asyncio.Event(), asyncio.Event()
 
     async def ingest_tables(tables, is_bulk):

@@ -34,7 +34,10 @@ async def receive_large_body():
 
 async def test_slow_upload_releases_the_budget_and_reserves_it_again_when_complete(monkeypatch):
     monkeypatch.setattr(ingest_budget, "UPLOAD_RESERVATION_SECONDS", 0.05, raising=False)
-    routes, messages = CoreRoutes(Mock(ensemble=EnsembleConfig(), settings=Mock(memory_bytes=1))), asyncio.Queue()
+    routes, messages = (
+        CoreRoutes(Mock(ensemble=EnsembleConfig(), tombstone_key=bytes(32), settings=Mock(memory_bytes=1))),
+        asyncio.Queue(),
+    )
     reserved_sizes = []
 
     async def ingest_arrow(body, reserve_bytes):

@@ -21,7 +21,7 @@ DAMAGED_RECORD = {"user_id": "bob ", "text": "hello", "label": 0}
 async def test_result_does_not_depend_on_concurrent_bodies(other_bodies):
     values = [{"records": [{"user_id": count, "text": f"text {count}", "label": 1}] * count} for count in range(1, 5)]
     bodies = [json.dumps(value).encode() for value in (*other_bodies, *values)]
-    ingestor = Ingestor(SimpleNamespace(ensemble=EnsembleConfig()))
+    ingestor = Ingestor(SimpleNamespace(ensemble=EnsembleConfig()), record_signs=None)
     task = asyncio.create_task(ingestor.decoding_queue.process_groups())
     results = await asyncio.gather(*map(ingestor._decode_small_body, bodies), return_exceptions=True)
     task.cancel()

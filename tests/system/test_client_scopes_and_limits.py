@@ -10,15 +10,14 @@ from expunge.client.gateways import MAX_CONCURRENT_CALLS
 from tests.support.commands import run_expunge
 from tests.support.garage import format_s3_config
 from tests.support.system import create_config
+from tests.support.unchecked_ids import create_unchecked_config, store_unchecked_users
 from tests.support.waiting import WAIT_SECONDS
 
 # With one search timeout for each MAX_CONCURRENT_CALLS erasures, the submission takes 60 s.
 ERASURE_COUNT = 12 * MAX_CONCURRENT_CALLS
 SUBMISSION_TIMEOUT_SECONDS = 25
-
-
-def create_string_id_config(extra=""):
-    return create_config(extra=extra).replace("[ensemble]\n", '[ensemble]\nuser_id_type = "string"\n')
+# Beside a number with a +, the erasure of each needs a search.
+USER_IDS = range(10**10, 10**10 + ERASURE_COUNT)
 
 
 def create_user_records(user_ids):
@@ -31,7 +30,8 @@ def create_environment(description, token):
 
 
 async def test_slow_id_search_does_not_keep_other_erasures_in_the_client(start_cluster, mock_s3):
-    description = start_cluster(create_string_id_config(format_s3_config(mock_s3.config)), 1).read_description()
+    cluster = start_cluster(create_config(extra=format_s3_config(mock_s3.config)), 1)
+    description = cluster.read_description()
     reads_resumed = threading.Event()
 
     def stall_read(request):
@@ -39,10 +39,10 @@ async def test_slow_id_search_does_not_keep_other_erasures_in_the_client(start_c
             reads_resumed.wait(WAIT_SECONDS)
 
     async with AsyncClient(description.gateway_urls, description.token) as client:
-        await client.ingest(create_user_records(range(ERASURE_COUNT)))
+        await client.ingest(create_user_records([*USER_IDS, "+15035550143"]))
         await client.wait_until_settled(WAIT_SECONDS)
         mock_s3.intercept_request = stall_read
-        calls = asyncio.gather(*(client.erase([index], wait="queued") for index in range(ERASURE_COUNT)))
+        calls = asyncio.gather(*(client.erase([user_id], wait="queued") for user_id in USER_IDS))
         erasure_count = 0
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(SUBMISSION_TIMEOUT_SECONDS):
@@ -65,10 +65,9 @@ def test_import_with_wait_and_ingest_token_succeeds_or_stores_nothing(start_clus
 
 
 def test_user_export_reports_records_under_a_damaged_spelling(start_cluster, tmp_path):
-    cluster = start_cluster(create_string_id_config(), node_count=1)
+    cluster = start_cluster(create_unchecked_config(), node_count=1)
+    store_unchecked_users(cluster, "7", "7.0")
     description = cluster.read_description()
-    with cluster.create_client() as client:
-        client.ingest(create_user_records(["7", "7.0"]), verbatim_ids=True)
     environment = create_environment(description, description.export_token)
     result = run_expunge("export", "--user-id", "7", "--output", tmp_path / "records.json", environment=environment)
     assert result.returncode != 0 or "damaged" in result.stdout + result.stderr

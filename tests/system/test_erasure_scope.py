@@ -7,15 +7,19 @@ import pytest
 from expunge.cluster.temporary import TemporaryCluster
 from expunge.errors import DamagedIdError, InvalidInputError
 from tests.support.commands import get_json_output
-from tests.support.system import create_config, send_request
+from tests.support.system import send_request
+from tests.support.unchecked_ids import create_unchecked_config, store_unchecked_users
 
 pytestmark = pytest.mark.xdist_group("erasure_scope")
+
+NUMBER_FORMATS = {"2201.00", "2201.000", "2201.000000000000000000", "2201,00", "2,201", "2.201", "2,201.00"}
 
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
-    config = create_config().replace("[ensemble]\n", '[ensemble]\nuser_id_type = "string"\n')
+    config = create_unchecked_config()
     with TemporaryCluster(tmp_path_factory.mktemp("scope") / "expunge-data", config, node_count=1) as cluster:
+        store_unchecked_users(cluster, "2201.001", *NUMBER_FORMATS, "3301", "3301.0", "100000.0")
         yield cluster
 
 
@@ -53,18 +57,15 @@ def test_ensemble_in_the_query_of_a_prediction_is_refused(cluster, client):
 
 
 def test_other_number_formats_of_an_id_are_reported_and_block_its_receipt(cluster, client):
-    spellings = {"2201.00", "2201.000", "2201.000000000000000000", "2201,00", "2,201", "2.201", "2,201.00"}
-    ingest_users(client, "2201.001", *spellings)
     result = get_json_output("erase", "2201", "--data-directory", cluster.data_directory, expected_status=1)
-    assert {item["user_id"] for item in result["damaged_ids"]} == spellings
+    assert {item["user_id"] for item in result["damaged_ids"]} == NUMBER_FORMATS
     with pytest.raises(InvalidInputError, match="records remain under a damaged spelling"):
         client.get_receipt(user_id="2201")
-    client.erase(spellings, verbatim_ids=True)
+    client.erase(NUMBER_FORMATS, verbatim_ids=True)
     assert client.get_receipt(user_id="2201").receipt.user_id == "2201"
 
 
 def test_http_erasure_does_not_succeed_while_a_damaged_spelling_has_records(cluster, client):
-    ingest_users(client, "3301", "3301.0")
     with ThreadPoolExecutor(10) as pool:
         bodies = [{"user_ids": [user_id]} for user_id in range(3301, 3311)]
         replies = list(pool.map(lambda body: post_body(cluster, "/v1/erasures", body), bodies))
@@ -80,7 +81,6 @@ def test_http_erasure_does_not_succeed_while_a_damaged_spelling_has_records(clus
 
 
 def test_erasure_of_a_long_list_does_not_succeed_while_a_damaged_spelling_has_records(cluster, client):
-    ingest_users(client, "100000.0")
     reply = post_body(cluster, "/v1/erasures", {"user_ids": list(range(100_000, 110_001))})
     assert reply.status != 200 or client.preview_erasure(["100000.0"], verbatim_ids=True).matched_records == [0]
 

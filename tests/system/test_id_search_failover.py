@@ -12,7 +12,7 @@ CLIENT_COUNT = 30
 
 
 async def test_erasure_returns_before_a_frozen_gateway_fails_its_liveness_probes(start_cluster, monkeypatch):
-    cluster = start_cluster(create_config().replace("[ensemble]\n", '[ensemble]\nuser_id_type = "string"\n'), 3)
+    cluster = start_cluster(create_config(), 3)
     description = cluster.read_description()
     monkeypatch.setattr("expunge.client.session.LIVENESS_TIMEOUT_SECONDS", 3600)
     async with AsyncExitStack() as stack:
@@ -20,9 +20,11 @@ async def test_erasure_returns_before_a_frozen_gateway_fails_its_liveness_probes
             await stack.enter_async_context(AsyncClient(description.gateway_urls, description.token))
             for _ in range(CLIENT_COUNT)
         ]
+        # Beside a number with a +, the erasure of one without it needs a search.
+        await clients[0].ingest([{"user_id": "+15035550143", "text": "hello", "label": 0}])
         cluster.signal_processes(signal.SIGSTOP, "node-2", "gateway")
         try:
-            calls = [asyncio.create_task(client.erase(["u1"], wait="queued")) for client in clients]
+            calls = [asyncio.create_task(client.erase(["15035550177"], wait="queued")) for client in clients]
             _, pending_calls = await asyncio.wait(calls, timeout=25)
         finally:
             cluster.signal_processes(signal.SIGCONT, "node-2", "gateway")

@@ -15,6 +15,7 @@ from expunge.cluster.temporary import EXPUNGE_COMMAND, TemporaryCluster
 from expunge.errors import InvalidInputError
 from tests.support.commands import get_json_output
 from tests.support.system import create_config, send_request
+from tests.support.unchecked_ids import create_unchecked_config, delete_id_scan, store_unchecked_users
 from tests.support.waiting import WAIT_SECONDS, wait_until
 
 pytestmark = pytest.mark.xdist_group("id_spellings")
@@ -42,11 +43,12 @@ def test_new_cluster_treats_both_cases_of_an_address_as_one_user(cluster):
 
 
 def test_stored_damaged_id_is_found_reported_by_its_erasure_and_erasable(start_cluster, tmp_path):
-    config = create_config().replace("[ensemble]\n", '[ensemble]\nuser_id_type = "string"\n')
-    cluster, path = start_cluster(config, node_count=1), tmp_path / "records.csv"
+    cluster, path = start_cluster(create_unchecked_config(), node_count=1), tmp_path / "records.csv"
     connection = ("--data-directory", cluster.data_directory)
     path.write_text("user_id,text,label,weight\n81,a,0,1\n81.0,b,1,1\n81.0,c,1,1\nSam@example.org,d,0,1\n82,e,1,1\n")
     assert get_json_output("import", path, "--verbatim-ids", *connection)["ignored_columns"] == ["weight"]
+    delete_id_scan(cluster)
+    cluster.start()
     stored_ids = get_json_output("check-ids", *connection, expected_status=1)["ids"]
     assert [(item["user_id"], item["record_count"]) for item in stored_ids] == [("81.0", 2), ("Sam@example.org", 1)]
     result = get_json_output("erase", "81", *connection, expected_status=1)
@@ -141,16 +143,16 @@ def test_edited_export_corrects_a_record_and_leaves_no_copy(cluster, tmp_path):
         client.ingest([{"user_id": user_id, "record_id": "01", "text": "@bo hi", "label": 1}])
         get_json_output("export", "--user-id", user_id, "--output", path, *connection)
         assert get_json_output("import", path, *connection)["conflict_count"] == 0
-        path.write_text(path.read_text().replace('"1","","0"', '"0","","0"'))
+        path.write_text(path.read_text().replace('"1","undated","0"', '"0","undated","0"'))
         assert get_json_output("import", path, *connection)["conflict_count"] == 1
-        path.write_text(path.read_text().replace('"0","","0"', '"0","","1"'))
+        path.write_text(path.read_text().replace('"0","undated","0"', '"0","undated","1"'))
         assert get_json_output("import", path, *connection)["conflict_count"] == 0
         assert client.preview_erasure([user_id, f"'{user_id}"], verbatim_ids=True).matched_records == [1, 0]
 
 
-def test_erasure_reports_the_copy_that_the_previous_release_imported_from_its_export(cluster):
-    with cluster.create_client() as client:
-        client.ingest(create_user_records("@eve:chat.example", "'@eve:chat.example"), verbatim_ids=True)
+def test_erasure_reports_the_copy_that_the_previous_release_imported_from_its_export(start_cluster):
+    cluster = start_cluster(create_unchecked_config("auto"), node_count=1)
+    store_unchecked_users(cluster, "@eve:chat.example", "'@eve:chat.example")
     result = get_json_output(
         "erase", "@eve:chat.example", "--data-directory", cluster.data_directory, expected_status=1
     )

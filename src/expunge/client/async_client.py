@@ -54,11 +54,10 @@ from expunge.errors import (
     DamagedIdError,
     ExpungeError,
     InvalidInputError,
-    NotFoundError,
-    OverloadedError,
     RequestTooLargeError,
     StateChangedError,
     UnavailableError,
+    create_unfinished_search_error,
 )
 from expunge.formats import ERASURE_STATES, ErasureState
 from expunge.privacy.bodies import (
@@ -121,13 +120,6 @@ class ErasureView:
     matched_records: int | None
     unmatched_count: int | None
     requested_at: datetime | None
-    # The request's body, until a search has found no record under a damaged spelling of its ids.
-    _unsearched_body: bytes | None
-
-    @property
-    def needs_id_search(self) -> bool:
-        """Whether records may remain under a damaged spelling. `wait_until("retrained")` finishes the search."""
-        return self._unsearched_body is not None
 
     def _set_info(self, info: ErasureInfo) -> None:
         vars(self).update(msgspec.structs.asdict(info), info=info)
@@ -139,9 +131,8 @@ class ErasureView:
 class AsyncErasure(ErasureView):
     """A durable erasure."""
 
-    def __init__(self, client: "AsyncClient", info: ErasureInfo, unsearched_body: bytes | None = None) -> None:
+    def __init__(self, client: "AsyncClient", info: ErasureInfo) -> None:
         self._client = client
-        self._unsearched_body = unsearched_body
         self._set_info(info)
 
     async def wait_until(self, state: ErasureState, timeout_seconds: float | None = None) -> Self:
@@ -155,13 +146,8 @@ class AsyncErasure(ErasureView):
                         await asyncio.sleep(interval_seconds)
                         interval_seconds = min(2 * interval_seconds, MAX_POLL_INTERVAL_SECONDS)
                     self._set_info((await self._client.get_erasure(self.id, wait=wait)).info)
-                # Unlike the acknowledgment, these states depend on readable records.
-                if self._unsearched_body is not None and state in ("retrained", "purged"):
-                    await self._client._finish_id_search(self.id, self._unsearched_body)
-                    self._unsearched_body = None
         except TimeoutError:
-            expected = state if get_state_index(self.state) < state_index else "searched for damaged ids"
-            raise TimeoutError(f"erasure {self.id} is not {expected} after {timeout_seconds} s") from None
+            raise TimeoutError(f"erasure {self.id} is not {state} after {timeout_seconds} s") from None
         return self
 
 
@@ -273,36 +259,19 @@ class AsyncClient:
         request = HttpRequest("POST", "/v1/erasures", body, {**headers, DEFER_ID_SEARCH_HEADER: "true"})
         reply, base_url = await self._gateways.call_hedged(request, wait_seconds=wait_seconds, waits_for_capacity=True)
         erasure = await self._decode_erasure(reply)
-        needs_id_search = decode_reply(reply, DeferredIdSearch).needs_id_search
-        if needs_id_search and not await self._check_damaged_spellings(body, base_url):
-            erasure._unsearched_body = body
+        if decode_reply(reply, DeferredIdSearch).needs_id_search:
+            await self._check_damaged_spellings(erasure.id, msgspec.json.decode(body)["user_ids"], base_url)
         return await erasure.wait_until(wait)
 
-    async def _check_damaged_spellings(self, body: bytes, base_url: str | None = None) -> bool:
-        """Repeat a durable erasure for its DamagedIdError, and return False if the search did not finish.
+    async def _check_damaged_spellings(self, erasure_id: str, user_ids: list[str], base_url: str) -> None:
+        """The search may be slow, so it is a request of its own, which holds no slot of an erasure's submission.
 
-        The search is slow, so it must hold no submission's slot. It is not hedged, so it starts at `base_url`, the
-        gateway that has just answered.
+        It is not hedged, so it starts at `base_url`, the gateway that has just answered.
         """
-        request = HttpRequest("POST", "/v1/erasures", body, {**JSON_HEADERS, "Prefer": "respond-async"})
         try:
-            reply = await self._gateways.call_long_running(request, first_url=base_url)
-        except (UnavailableError, OverloadedError):
-            return False
-        return not decode_reply(reply, DeferredIdSearch).needs_id_search
-
-    async def _finish_id_search(self, erasure_id: str, body: bytes) -> None:
-        """Raise an error unless a search finds no record under a damaged spelling of the users in `body`."""
-        # Concurrent calls share this search, but it has a timeout. That of `find_damaged_ids` has none.
-        if await self._check_damaged_spellings(body):
-            return
-        try:
-            damaged_ids = await self.find_damaged_ids(msgspec.json.decode(body)["user_ids"])
+            damaged_ids = await self._search_damaged_ids(user_ids, base_url)
         except UnavailableError as error:
-            raise UnavailableError(
-                f"erasure {erasure_id} is durable and proceeds, but the search for damaged spellings of its ids has"
-                f" failed ({error}). Repeat the call, or skip the search with verbatim_ids"
-            ) from error
+            raise create_unfinished_search_error(erasure_id, str(error)) from error
         if damaged_ids:
             raise DamagedIdError.from_record_count(erasure_id, sum(item.record_count for item in damaged_ids))
 
@@ -354,12 +323,14 @@ class AsyncClient:
         return decode_reply(await self._gateways.call(request), CanonicalIdList).user_ids
 
     async def find_damaged_ids(self, user_ids: Sequence[Id]) -> list[DamagedId]:
-        """Return the common damaged spellings of `user_ids`, such as `7.0` for `7`, that still have records."""
+        """Return the damaged spellings of `user_ids`, such as `7.0` for `7`, that still have records."""
+        return await self._search_damaged_ids(user_ids)
+
+    async def _search_damaged_ids(self, user_ids: Sequence[Id], base_url: str | None = None) -> list[DamagedId]:
         request = HttpRequest("POST", "/v1/damaged-id-searches", encode_user_ids(user_ids))
-        try:
-            return decode_reply(await self._gateways.call_long_running(request), DamagedIdList).damaged_ids
-        except NotFoundError:
-            return []  # A gateway of the first release lacks the route.
+        return decode_reply(
+            await self._gateways.call_long_running(request, first_url=base_url), DamagedIdList
+        ).damaged_ids
 
     async def get_erasure_results(
         self, erasure_id: str, user_ids: Iterable[Id], *, verbatim_ids: bool = False

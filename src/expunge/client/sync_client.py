@@ -97,7 +97,7 @@ def create_blocking_method(
 async def wait_for_erasure(
     client: AsyncClient, erasure: ErasureView, state: ErasureState, timeout_seconds: float | None
 ) -> AsyncErasure:
-    return await AsyncErasure(client, erasure.info, erasure._unsearched_body).wait_until(state, timeout_seconds)
+    return await AsyncErasure(client, erasure.info).wait_until(state, timeout_seconds)
 
 
 class Erasure(ErasureView):
@@ -105,15 +105,11 @@ class Erasure(ErasureView):
 
     def __init__(self, client: "Client", erasure: AsyncErasure) -> None:
         self._client = client
-        self._copy_state(erasure)
-
-    def _copy_state(self, erasure: AsyncErasure) -> None:
-        self._unsearched_body = erasure._unsearched_body
         self._set_info(erasure.info)
 
     def wait_until(self, state: ErasureState, timeout_seconds: float | None = None) -> Self:
         """Update this object until it has reached `state`, and return it. A TimeoutError cancels nothing."""
-        self._copy_state(self._client._wait_for_erasure(self, state, timeout_seconds))
+        self._set_info(self._client._wait_for_erasure(self, state, timeout_seconds).info)
         return self
 
 

@@ -62,7 +62,9 @@ def write_user_records(table: pa.Table, path: Path, suffix: str) -> None:
         metadata = KEEP_UNDATED_METADATA if undated_corrections else DATED_EXPORT_METADATA
         pq.write_table(table.replace_schema_metadata(metadata), path)
         return
-    for row in undated_corrections:
+    # A person edits a CSV file, and may turn any record with an id into a correction.
+    correctable_rows = [row for row in rows if row["record_id"] and row["created_at"] is None]
+    for row in correctable_rows if suffix == ".csv" else undated_corrections:
         row["created_at"] = UNDATED
     if suffix == ".json":
         path.write_bytes(msgspec.json.format(msgspec.json.encode(rows)) + b"\n")

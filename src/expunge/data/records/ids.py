@@ -19,24 +19,24 @@ VERBATIM_ADVICE = "give --verbatim-ids (verbatim_ids in a request) if that is it
 FREE_FORM_TYPES = ("auto", "string")
 
 # Controls, and the code points that Unicode renders as nothing (Default_Ignorable_Code_Point).
-_INVISIBLE = (
+INVISIBLE = (
     "\x00-\x1f\x7f-\x9f\xad\u034f\u061c\u115f\u1160\u17b4\u17b5\u180b-\u180f\u200b-\u200f\u2028-\u202e\u2060-\u206f"
     "\u3164\ufe00-\ufe0f\ufeff\uffa0\ufff0-\ufffb\U0001bca0-\U0001bca3\U0001d173-\U0001d17a\U000e0000-\U000e0fff"
 )
 _UNUSUAL_SPACES = "\xa0\u1680\u2000-\u200a\u202f\u205f"
-_SPACES = f" \t\r\n\u3000{_UNUSUAL_SPACES}"
-_PADDING = re.compile(rf"\A[{_SPACES}{_INVISIBLE}]+|(?<![{_SPACES}{_INVISIBLE}])[{_SPACES}{_INVISIBLE}]+\Z")
+SPACES = f" \t\r\n\u3000{_UNUSUAL_SPACES}"
+_PADDING = re.compile(rf"\A[{SPACES}{INVISIBLE}]+|(?<![{SPACES}{INVISIBLE}])[{SPACES}{INVISIBLE}]+\Z")
 # The only damaged ids that consist of ASCII letters and digits.
 NULL_MARKERS = ("NULL", "NaN")
 # Reason -> pattern of the whole id. Arrow evaluates them too, so they use only the syntax that `re` and RE2 share.
 DAMAGE_PATTERNS = {
-    "starts or ends with a space": f"[{_SPACES}].*|.*[{_SPACES}]",
+    "starts or ends with a space": f"[{SPACES}].*|.*[{SPACES}]",
     "is in scientific notation, so its last digits are lost": r"-?\d(?:[.,]\d+[eE]\+?|[eE]\+)\d+",
     "is a number with thousands separators": "|".join(
         rf"-?[1-9]\d{{0,2}}(?:[{separator}]\d{{3}})+(?:[.,]0+)?" for separator in (",", ".", "'’", " \xa0\u202f")
     ),
     "is an integer that was converted to a float": r"-?\d+[.,]0+",
-    "holds an invisible character, a tab or a line break": f".*[{_INVISIBLE}{_UNUSUAL_SPACES}].*",
+    "holds an invisible character, a tab or a line break": f".*[{INVISIBLE}{_UNUSUAL_SPACES}].*",
     "holds U+FFFD, the mark of a failed decoding": ".*\ufffd.*",
     "is a date": r"\d\d?-{0}(?:-\d\d)?|{0}-\d\d|\d\d?/\d\d?/\d{{2,4}}".format(
         "(?:Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)"
@@ -54,13 +54,11 @@ _DAMAGE = re.compile("|".join(DAMAGE_PATTERNS.values()), re.DOTALL | re.ASCII)
 # 192.168.100.200 only resembles a number with thousands separators.
 _IPV4_ADDRESS = re.compile(r"(?:(?:25[0-5]|2[0-4]\d|1\d\d|[1-9]?\d)(?:\.(?!\Z)|\Z)){4}", re.ASCII)
 # Persian, Indic scripts and emoji need joiners, variation selectors and tags next to their own characters.
-_SCRIPT_CHARACTER = f"[^\x00-\u05ff{_INVISIBLE}{_SPACES}]"
+_SCRIPT_CHARACTER = f"[^\x00-\u05ff{INVISIBLE}{SPACES}]"
 _SHAPING_CONTROLS = re.compile(
     f"(?<={_SCRIPT_CHARACTER})[\u180b-\u180f\ufe00-\ufe0f\U000e0020-\U000e01ef]*"
     f"(?:[\u200c\u200d](?={_SCRIPT_CHARACTER}))?"
 )
-# The decimal places of spreadsheets, of `%f`, and of the usual NUMERIC types of databases.
-_ZERO_FRACTIONS = (*("." + "0" * scale for scale in (*range(1, 11), 18)), ",0", ",00")
 _INTEGER = re.compile(r"[+-]?[0-9]+")
 _UUID = re.compile(r"(?:urn:uuid:)?\{?([0-9a-f]{8})-?([0-9a-f]{4})-?([0-9a-f]{4})-?([0-9a-f]{4})-?([0-9a-f]{12})\}?")
 _EMAIL_ADDRESS = re.compile(r"""[^\s@:/\\<>(),;"]+@(?:[^\s@:/\\<>(),;".]+\.)+[^\W\d_][\w-]+""")
@@ -163,17 +161,3 @@ def find_id_error(text: str) -> str | None:
 def trim_id(text: str) -> str:
     """Remove spaces and invisible characters from both ends of `text`, unless it is intact."""
     return _PADDING.sub("", text) if find_id_error(text) else text
-
-
-def list_converted_spellings(text: str) -> set[str]:
-    """Return the commonest spellings that tools turn the id `text` into.
-
-    Only those for which `find_id_error` has a reason identify `text` without doubt.
-    """
-    spellings = {f"{text}.0", f"{text} ", f" {text}", f"\ufeff{text}", f'="{text}"', f'"{text}"', f"'{text}"}
-    if _INTEGER.fullmatch(text):
-        spellings.update([text + fraction for fraction in _ZERO_FRACTIONS])
-        if text == str(int(text)):
-            grouped, dotted = f"{int(text):,}", f"{int(text):,}".replace(",", ".")
-            spellings.update((grouped, f"{grouped}.00", dotted, f"{dotted},00"))
-    return (spellings | {text.replace("\\", "\\\\")}) - {text}

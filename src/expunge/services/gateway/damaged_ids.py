@@ -1,109 +1,104 @@
-"""Finds the records that an earlier release stored under a damaged spelling of a user's id.
+"""Finds the records that an erasure leaves under another spelling of a user's id.
 
-An erasure does not cover them by itself: `2201.0` is almost always user `2201`, but an erasure cannot be undone.
+An erasure does not cover them by itself: `2201.0` is almost always user `2201`, but an erasure cannot be undone. So it
+proceeds, and its reply is an error unless no such record exists. `id_scan.py` shows that for most ids without a read.
 """
 
 import asyncio
-import logging
-import math
+import contextlib
+from collections import Counter
 from collections.abc import Sequence
 
+import pyarrow as pa
+
 from expunge.api import MAX_ERASURE_IDS
-from expunge.config import IdType
-from expunge.data.records.ids import find_id_error, list_converted_spellings
-from expunge.data.records.spreadsheet_cells import escape_cell
-from expunge.errors import DamagedIdError, ExpungeError
+from expunge.data.records.id_repairs import toggle_sign
+from expunge.errors import DamagedIdError, ExpungeError, create_unfinished_search_error
 from expunge.privacy.bodies import DamagedId
 from expunge.services.gateway.context import GatewayContext
-from expunge.services.gateway.erasure_requests import ErasureTargets
-from expunge.services.gateway.grouping import GroupQueue
+from expunge.services.gateway.id_scan import IdScan
+from expunge.services.gateway.shards import ShardService
 from expunge.services.gateway.user_matches import UserReader, hash_users
+from expunge.training.shard_records import ShardReader
 
-logger = logging.getLogger(__name__)
-
-# An acknowledgment must not depend on readable records, so its reply waits at most this long for the search.
 SEARCH_TIMEOUT_SECONDS = 5
-MAX_QUEUED_IDS = 10_000
-# A longer list has a queue of its own, so that it does not use up the timeout of short ones.
-MAX_SHORT_LIST_IDS = 1000
-# Added in proportion to a list's length. The sum must stay below the SDK's timeout of 30 s.
+# Added in proportion to a list's length.
 LONGEST_LIST_TIMEOUT_SECONDS = 20
+# A search gets this long even if its request has no time left.
+MIN_SEARCH_SECONDS = 3
+# A longer list is processed in a thread.
+MAX_INLINE_IDS = 1000
 
 
-def _list_spellings(user_ids: Sequence[str], id_type: IdType) -> list[str]:
-    """Return the spellings that a cluster of `id_type` may have stored without the operator's `verbatim_ids`."""
-    if id_type == "string":
-        return [spelling for user_id in user_ids for spelling in list_converted_spellings(user_id)]
-    # Release 0.2.0 imported the apostrophe of its own CSV export, except in front of an integer.
-    escaped_ids = {escape_cell(user_id) for user_id in user_ids if not user_id.lstrip("+-").isdecimal()}
-    return sorted(escaped_ids.difference(user_ids)) if id_type == "auto" else []
-
-
-async def find_damaged_ids(user_ids: Sequence[str], context: GatewayContext, previews: UserReader) -> list[DamagedId]:
-    """Return the common damaged spellings of the canonical `user_ids` that still have records."""
-    if not (spellings := await asyncio.to_thread(_list_spellings, user_ids, context.ensemble.user_id_type)):
-        return []
-    users = await asyncio.to_thread(hash_users, spellings, context, await context.fetch_ensemble())
-    counts = (await previews.preview_erasure(users, part_index=0, part_count=1)).matched_records
-    stored_counts = {spelling: count for spelling, count in zip(spellings, counts, strict=True) if count}
-    # `find_id_error` takes longer than the rest of the search, so it gets only the stored spellings.
-    is_exact = context.ensemble.user_id_type != "string"
-    return [DamagedId(*item) for item in sorted(stored_counts.items()) if is_exact or find_id_error(item[0])]
-
-
-class DamagedIdCheck:
-    """Searches for the damaged spellings of erased users. Concurrent requests share one read of each shard."""
-
-    def __init__(self, context: GatewayContext, previews: UserReader) -> None:
+class DamagedIdSearch:
+    def __init__(self, context: GatewayContext) -> None:
         self._context = context
-        self._previews = previews
-        self._short_list_queue = GroupQueue(self._search_group, MAX_QUEUED_IDS, MAX_QUEUED_IDS)
-        self._long_list_queue = GroupQueue(self._search_group, MAX_QUEUED_IDS, 2 * MAX_ERASURE_IDS)
+        # The search has pins of its own, so that it does not queue behind exports and previews.
+        self._reader = UserReader(context, ShardService(context))
+        self.scan = IdScan(context, self._reader)
 
-    async def process_searches(self) -> None:
-        async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._short_list_queue.process_groups())
-            tasks.create_task(self._long_list_queue.process_groups())
-
-    def list_searched_ids(self, targets: ErasureTargets) -> list[str]:
-        """Return the whole users of `targets`, or none if no damaged spelling of them can be stored."""
-        id_type, keys = self._context.ensemble.user_id_type, zip(targets.user_ids, targets.record_ids, strict=True)
-        if targets.is_verbatim or id_type not in ("auto", "string"):
-            return []
-        user_ids = [user_id for user_id, record_id in keys if record_id is None]
-        # The spellings of a long list are not listed in the event loop.
-        has_spellings = id_type == "string" or len(user_ids) > MAX_SHORT_LIST_IDS or _list_spellings(user_ids, id_type)
-        return user_ids if has_spellings else []
-
-    async def check_erasure(self, erasure_id: str, targets: ErasureTargets, max_seconds: float = math.inf) -> bool:
-        """Raise DamagedIdError if the search finds records that the durable erasure of `targets` leaves.
-
-        Return False if the search did not finish.
-        """
-        if not (user_ids := self.list_searched_ids(targets)):
-            return True
-        queue = self._long_list_queue if len(user_ids) > MAX_SHORT_LIST_IDS else self._short_list_queue
-        timeout_seconds = SEARCH_TIMEOUT_SECONDS + LONGEST_LIST_TIMEOUT_SECONDS * len(user_ids) / MAX_ERASURE_IDS
-        timeout_seconds = min(timeout_seconds, max_seconds)
-        try:
-            record_count = await asyncio.wait_for(queue.submit_item(user_ids, len(user_ids)), timeout_seconds)
-        except (ExpungeError, TimeoutError) as error:
-            fields = {"erasure_id": erasure_id, "error": type(error).__name__}
-            logger.warning("answered an erasure without the search for damaged spellings", extra=fields)
-            return False
-        if record_count:
-            raise DamagedIdError.from_record_count(erasure_id, record_count)
+    async def needs_search(self, user_ids: Sequence[str]) -> bool:
+        """Return False if `find_damaged_ids` would find nothing. This reads no record, and waits for no scan."""
+        with contextlib.suppress(ExpungeError, TimeoutError):
+            async with asyncio.timeout(MIN_SEARCH_SECONDS):
+                if self.scan.has_unchecked_ids:
+                    result = self.scan.get_result((await self.scan.read_signs()).epoch)
+                    if result is None or await self.scan.list_shards(result, user_ids):
+                        return True
+                return bool(await self._list_toggled_ids(user_ids))
         return True
 
-    async def _search_group(self, group: list[list[str]]) -> list[int]:
-        """Return the number of remaining records for each list of user ids in `group`."""
-        user_ids = [user_id for ids in group for user_id in ids]
-        counts = {
-            item.user_id: item.record_count for item in await find_damaged_ids(user_ids, self._context, self._previews)
-        }
-        if not counts:
-            return [0] * len(group)
-        id_type = self._context.ensemble.user_id_type
-        return await asyncio.to_thread(
-            lambda: [sum(counts[key] for key in counts.keys() & _list_spellings(ids, id_type)) for ids in group]
-        )
+    async def find_damaged_ids(self, user_ids: Sequence[str]) -> list[DamagedId]:
+        """Return the damaged spellings of the canonical `user_ids` that still have records."""
+        counts = await self._count_unchecked_records(user_ids) if self.scan.has_unchecked_ids else Counter()
+        if toggled_ids := await self._list_toggled_ids(user_ids):
+            context = self._context
+            users = await asyncio.to_thread(hash_users, toggled_ids, context, await context.fetch_ensemble())
+            matches = await self._reader.preview_erasure(users, part_index=0, part_count=1)
+            counts.update(dict(zip(toggled_ids, matches.matched_records, strict=True)))
+        return [DamagedId(*item) for item in sorted((+counts).items())]
+
+    async def check_erasure(self, erasure_id: str, user_ids: Sequence[str], max_seconds: float) -> None:
+        """Raise an error unless the durable erasure of `user_ids` leaves no record under a damaged spelling."""
+        timeout_seconds = SEARCH_TIMEOUT_SECONDS + LONGEST_LIST_TIMEOUT_SECONDS * len(user_ids) / MAX_ERASURE_IDS
+        try:
+            async with asyncio.timeout(min(timeout_seconds, max(max_seconds, MIN_SEARCH_SECONDS))):
+                damaged_ids = await self.find_damaged_ids(user_ids)
+        except (ExpungeError, TimeoutError) as error:
+            raise create_unfinished_search_error(erasure_id, str(error) or "it timed out") from None
+        if damaged_ids:
+            raise DamagedIdError.from_record_count(erasure_id, sum(item.record_count for item in damaged_ids))
+
+    async def _list_toggled_ids(self, user_ids: Sequence[str]) -> list[str]:
+        """Return the phone numbers among `user_ids` with the other sign, if the cluster may have that sign."""
+        if not self.scan.tracks_signs:
+            return []
+        is_short = len(user_ids) <= MAX_INLINE_IDS
+        toggled_ids = _toggle_signs(user_ids) if is_short else await asyncio.to_thread(_toggle_signs, user_ids)
+        signs = (await self.scan.read_signs()).signs if toggled_ids else frozenset()
+        return [text for text in toggled_ids if ("+" if text[0] == "+" else "") in signs]
+
+    async def _count_unchecked_records(self, user_ids: Sequence[str]) -> Counter[str]:
+        """Count by spelling the records of `user_ids` that an earlier release stored under a damaged id."""
+        result = await self.scan.wait_for_result((await self.scan.read_signs()).epoch)
+        if not (shard_indexes := await self.scan.list_shards(result, user_ids)):
+            return Counter()
+        ensemble, requested_ids = await self._context.fetch_ensemble(), set(user_ids)
+        if ensemble.id != result.ensemble_id:
+            shard_indexes = list(range(len(ensemble.shard_indexes)))
+        items: list[tuple[str, int]] = []
+
+        def search_shard(reader: ShardReader, shard_index: int) -> None:
+            chunks = [table["user_id"] for table in reader.iterate_remaining_records(reader.positions, ["user_id"])]
+            stored_ids = pa.chunked_array([chunk for column in chunks for chunk in column.chunks], pa.large_string())
+            for text, count, intended_ids in self.scan.iterate_damaged_ids(stored_ids):
+                if not requested_ids.isdisjoint(intended_ids):
+                    items.append((text, count))
+
+        await self._reader.read_shards(ensemble, shard_indexes, search_shard)
+        return Counter(dict(items))
+
+
+def _toggle_signs(user_ids: Sequence[str]) -> list[str]:
+    """A list that has both spellings of a number covers both."""
+    return list(set(filter(None, map(toggle_sign, user_ids))).difference(user_ids))

@@ -35,6 +35,11 @@ class ErasureTargets:
     requested_at: float | None = None
     is_verbatim: bool = False
 
+    def list_searched_ids(self) -> list[str]:
+        """Return the whole users, whose damaged spellings must have no records."""
+        keys = () if self.is_verbatim else zip(self.user_ids, self.record_ids, strict=True)
+        return [user_id for user_id, record_id in keys if record_id is None]
+
 
 def normalize_targets(body: ErasureBody, ensemble: EnsembleConfig, received_time: float) -> ErasureTargets:
     whole_users, keys, is_verbatim = body.user_ids or (), body.records or (), bool(body.verbatim_ids)

@@ -16,7 +16,7 @@ from expunge.data.records.dates import UNSET_DATE_REASON, match_unset_dates
 from expunge.data.records.json_records import decode_json_bodies, decode_json_records
 from expunge.data.records.schema import InvalidRecordError, concatenate_records
 from expunge.errors import AttemptClosedError, ExpungeError, UnavailableError
-from expunge.formats import BATCH_GROUP, BatchObject, create_object_key
+from expunge.formats import BATCH_GROUP, EPOCH_SHIFT, BatchObject, create_object_key
 from expunge.protocol import CommitBatch, GetClusterStatus, IngestAttempt, OpenIngest
 from expunge.services.gateway.batch_placement import BatchPlacement
 from expunge.services.gateway.context import GatewayContext
@@ -35,8 +35,12 @@ MAX_UNRESERVED_EXPANSION = 2
 
 
 class Ingestor:
-    def __init__(self, context: GatewayContext) -> None:
+    def __init__(
+        self, context: GatewayContext, record_signs: Callable[[pa.ChunkedArray, int], Awaitable[None]]
+    ) -> None:
+        """`record_signs` is the method of IdScan."""
         self._context = context
+        self._record_signs = record_signs
         self.queue = GroupQueue(self._ingest_tables, GROUP_BYTES, MAX_QUEUED_BYTES)
         self.decoding_queue = GroupQueue(self._decode_bodies, MIN_THREAD_BYTES, MAX_QUEUED_BYTES)
         self._decoding_lock = asyncio.Lock()
@@ -101,6 +105,7 @@ class Ingestor:
         leader = self._context.leader
         attempt = await leader.call(OpenIngest(is_bulk))
         try:
+            await self._record_signs(table["user_id"], attempt.attempt_id >> EPOCH_SHIFT)
             batch, batch_object = await self._write_batch(table, attempt)
         except ExpungeError:
             # An open attempt delays purges until it expires.

@@ -41,7 +41,7 @@ from expunge.privacy.reports import create_report
 from expunge.privacy.signing import describe_public_keys
 from expunge.services.authorization import Authorizer
 from expunge.services.gateway.context import GatewayContext
-from expunge.services.gateway.damaged_ids import find_damaged_ids
+from expunge.services.gateway.damaged_ids import DamagedIdSearch
 from expunge.services.gateway.erasure_requests import list_canonical_ids, normalize_targets, normalize_user_ids
 from expunge.services.gateway.http import (
     Endpoint,
@@ -74,8 +74,9 @@ class PreviewQuery(Struct, forbid_unknown_fields=True):
 
 
 class PrivacyRoutes:
-    def __init__(self, context: GatewayContext, shards: ShardService) -> None:
+    def __init__(self, context: GatewayContext, shards: ShardService, search: DamagedIdSearch) -> None:
         self._context = context
+        self._search = search
         self._previews = UserReader(context, shards)
         # An access request does not queue behind a long preview.
         self._exports = UserReader(context, shards)
@@ -147,7 +148,7 @@ class PrivacyRoutes:
         """Return the remaining records of one user as an Arrow IPC stream."""
         context, schema = self._context, get_record_schema(self._context.ensemble)
         user_id, is_verbatim = await self._read_user_id(request)
-        if not is_verbatim and (damaged_ids := await find_damaged_ids([user_id], context, self._exports)):
+        if not is_verbatim and (damaged_ids := await self._search.find_damaged_ids([user_id])):
             raise InvalidInputError(
                 f"the export would omit {sum(item.record_count for item in damaged_ids):,} records under a damaged"
                 " spelling of the id, which `expunge erase --dry-run` shows. Export the id and each of those spellings"
@@ -193,8 +194,8 @@ class PrivacyRoutes:
         return create_json_response(CanonicalIdList(await asyncio.to_thread(list_canonical_ids, *arguments)))
 
     async def search_damaged_ids(self, request: Request) -> Response:
-        """List the common damaged spellings of these ids, such as `7.0` for `7`, that still have records."""
-        damaged_ids = await find_damaged_ids(await self._read_user_ids(request), self._context, self._previews)
+        """List the damaged spellings of these ids, such as `7.0` for `7`, that still have records."""
+        damaged_ids = await self._search.find_damaged_ids(await self._read_user_ids(request))
         return create_json_response(DamagedIdList(damaged_ids))
 
     async def get_results(self, request: Request) -> Response:
@@ -261,7 +262,7 @@ class PrivacyRoutes:
         return normalize_user_ids([user_id], self._context.ensemble, "user_id", bool(verbatim_ids))[0]
 
     async def _check_damaged_spellings(self, user_ids: list[str]) -> None:
-        if await find_damaged_ids(user_ids, self._context, self._previews):
+        if await self._search.find_damaged_ids(user_ids):
             raise InvalidInputError(
                 "records remain under a damaged spelling of a given id, which `expunge erase --dry-run` shows. Erase"
                 " them, or give --verbatim-ids (verbatim_ids in a request) if they are another user's"

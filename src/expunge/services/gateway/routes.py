@@ -22,7 +22,7 @@ from expunge.data.records.json_records import RecordsBody
 from expunge.errors import NotFoundError, UnavailableError
 from expunge.services.gateway.backups import BackupRoutes
 from expunge.services.gateway.context import GatewayContext
-from expunge.services.gateway.damaged_ids import DamagedIdCheck
+from expunge.services.gateway.damaged_ids import DamagedIdSearch
 from expunge.services.gateway.ensemble_routes import (
     MAX_BODY_BYTES,
     EnsembleQuery,
@@ -46,7 +46,6 @@ from expunge.services.gateway.privacy_routes import PrivacyRoutes
 from expunge.services.gateway.quorum_routes import QuorumRoutes
 from expunge.services.gateway.shards import ShardService
 from expunge.services.gateway.status import StatusQuery, create_status_response
-from expunge.services.gateway.user_matches import UserReader
 from expunge.services.gateway.versions import find_version_ensemble, read_voters
 from expunge.services.gateway.worker_routes import WorkerRoutes
 from expunge.services.openapi import Contract
@@ -56,8 +55,6 @@ logger = logging.getLogger(__name__)
 SPECIFICATION_TIMEOUT_SECONDS = 1
 # With `respond-async`, the search for damaged ids ends this long after the request: deploy/nginx.conf waits 15 s.
 ASYNC_REPLY_SECONDS = 14
-# It still gets this long after a longer wait.
-MIN_ID_SEARCH_SECONDS = 3
 # deploy/nginx.conf sends this header, because it repeats a 503 on other gateways.
 PROBE_LEADER_HEADER = "Expunge-Probe-Leader"
 PROBE_LEADER_TIMEOUT_SECONDS = 4
@@ -81,7 +78,7 @@ _ERASURE_CONTRACT = Contract(
     [api.ErasureBody],
     headers={
         "Prefer": "`respond-async`, optionally with `wait=SECONDS`, allows the answer 202.",
-        api.DEFER_ID_SEARCH_HEADER: "Skips the search for damaged ids. `needs_id_search` says if one applies.",
+        api.DEFER_ID_SEARCH_HEADER: "Leaves the search for damaged ids to the caller, if `needs_id_search` is true.",
     },
     other_statuses={202: "The erasure is durable and queued. This is no acknowledgment."},
 )
@@ -95,12 +92,11 @@ _INGEST_CONTRACT = Contract(
 class CoreRoutes:
     def __init__(self, context: GatewayContext) -> None:
         self._context = context
-        self.ingestor = Ingestor(context)
+        self.damaged_ids = DamagedIdSearch(context)
+        self.ingestor = Ingestor(context, self.damaged_ids.scan.record_signs)
         self._ingest_budget = IngestBudget(context.settings.memory_bytes)
         self.erasures = ErasureService(context)
         self.shards = ShardService(context)
-        # The search has pins of its own, so that it does not queue behind exports and previews.
-        self.damaged_ids = DamagedIdCheck(context, UserReader(context, ShardService(context)))
 
     def list_endpoints(self) -> list[Endpoint]:
         return [
@@ -155,7 +151,7 @@ class CoreRoutes:
             ),
             *EnsembleRoutes(self._context).list_endpoints(),
             *QuorumRoutes(self._context).list_endpoints(),
-            *PrivacyRoutes(self._context, self.shards).list_endpoints(),
+            *PrivacyRoutes(self._context, self.shards, self.damaged_ids).list_endpoints(),
             # A slow download keeps its pin, so backups do not share their pins with exports and previews.
             *BackupRoutes(self._context, ShardService(self._context)).list_endpoints(),
         ]
@@ -176,14 +172,12 @@ class CoreRoutes:
         status = await self.erasures.erase_targets(targets, timeout_seconds, partial(wait_for_disconnect, request))
         info = create_erasure_info(status)
         reply: object = info
-        if api.DEFER_ID_SEARCH_HEADER not in request.headers:
-            reply_time = math.inf if timeout_seconds is None else received_time + ASYNC_REPLY_SECONDS
-            max_seconds = max(reply_time - time.monotonic(), MIN_ID_SEARCH_SECONDS)
-            needs_id_search = not await self.damaged_ids.check_erasure(status.id, targets, max_seconds)
-        else:
-            needs_id_search = bool(self.damaged_ids.list_searched_ids(targets))
-        if needs_id_search:
-            reply = asdict(info) | asdict(api.DeferredIdSearch(needs_id_search=True))
+        if user_ids := targets.list_searched_ids():
+            if api.DEFER_ID_SEARCH_HEADER not in request.headers:
+                reply_time = math.inf if timeout_seconds is None else received_time + ASYNC_REPLY_SECONDS
+                await self.damaged_ids.check_erasure(status.id, user_ids, reply_time - time.monotonic())
+            elif await self.damaged_ids.needs_search(user_ids):
+                reply = asdict(info) | asdict(api.DeferredIdSearch(needs_id_search=True))
         response = create_json_response(reply, 202 if info.state == "queued" else 200)
         response.headers["Location"] = f"/v1/erasures/{info.id}"
         return response

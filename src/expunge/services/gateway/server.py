@@ -69,7 +69,7 @@ async def run_gateway(settings: ProcessSettings, stop: asyncio.Event) -> None:
             tasks.create_task(routes.erasures.follow_changes()),
             tasks.create_task(routes.erasures.submissions.process_groups()),
             tasks.create_task(routes.erasures.lookups.process_groups()),
-            tasks.create_task(routes.damaged_ids.process_searches()),
+            tasks.create_task(routes.damaged_ids.scan.run_scans()),
             tasks.create_task(routes.ingestor.queue.process_groups()),
             tasks.create_task(routes.ingestor.decoding_queue.process_groups()),
             tasks.create_task(context.tombstones.follow_ledger(context.leader)),

@@ -105,14 +105,16 @@ class UserReader:
         """
         counts = np.zeros(len(users.hashes), np.int64)
 
-        def count_records(reader: ShardReader, user_indexes: np.ndarray) -> None:
+        def count_records(reader: ShardReader, shard_index: int) -> None:
+            user_indexes = np.flatnonzero(users.shard_indexes == shard_index)
             index = create_sorted_index(users.hashes[user_indexes])
             for table in iterate_user_records(reader, users.hashes[user_indexes], []):
                 positions = index.find_positions(get_hashes(table["user_hash"]))
                 counts[user_indexes] += np.bincount(positions, minlength=len(user_indexes))
 
         # `erase --file` starts with a preview, so this must not wait until a restore's records have been copied.
-        await self._read_shards(users, count_records, part_index, part_count)
+        shard_indexes = [index for index in np.unique(users.shard_indexes).tolist() if index % part_count == part_index]
+        await self.read_shards(users.ensemble, shard_indexes, count_records)
         head = await self._context.leader.call(GetLedgerHead())
         return users.create_matches(counts, await self._context.tombstones.load_index(head), head.sequence)
 
@@ -120,37 +122,35 @@ class UserReader:
         """Return `columns` of the remaining records of `users`."""
         tables: list[pa.Table] = []
 
-        def collect_records(reader: ShardReader, user_indexes: np.ndarray) -> None:
-            tables.extend(iterate_user_records(reader, users.hashes[user_indexes], columns))
+        def collect_records(reader: ShardReader, shard_index: int) -> None:
+            tables.extend(iterate_user_records(reader, users.hashes[users.shard_indexes == shard_index], columns))
 
-        await self._read_shards(users, collect_records, needs_all_records=True)
+        await self.read_shards(
+            users.ensemble, np.unique(users.shard_indexes).tolist(), collect_records, needs_all_records=True
+        )
         return tables
 
-    async def _read_shards(
+    async def read_shards(
         self,
-        users: HashedUsers,
-        read_shard: Callable[[ShardReader, np.ndarray], None],
-        part_index: int = 0,
-        part_count: int = 1,
+        ensemble: EnsembleDefinition,
+        shard_indexes: Sequence[int],
+        read_shard: Callable[[ShardReader, int], None],
         *,
         needs_all_records: bool = False,
     ) -> None:
-        """Call `read_shard` in a thread for each shard of `users`, with the indexes of that shard's users."""
-        context, batch_indexes = self._context, BatchIndexCache()
-        pending_indexes = [
-            index for index in np.unique(users.shard_indexes).tolist() if index % part_count == part_index
-        ]
+        """Call `read_shard` in a thread for each of the local `shard_indexes`."""
+        context, batch_indexes, pending_indexes = self._context, BatchIndexCache(), list(shard_indexes)
         objects = BlockingObjectAccess(context.objects, asyncio.get_running_loop())
 
         def open_shard(shard_index: int, snapshot: ShardSnapshot, tombstones: TombstoneIndex) -> None:
-            manifest, layout = read_manifest(snapshot, objects), users.ensemble.specification.ensemble
+            manifest, layout = read_manifest(snapshot, objects), ensemble.specification.ensemble
             reader = ShardReader(snapshot, manifest, objects, tombstones, layout, batch_indexes)
-            read_shard(reader, np.flatnonzero(users.shard_indexes == shard_index))
+            read_shard(reader, shard_index)
 
         async def read_pending_shards() -> None:
             while pending_indexes:
                 shard_index = pending_indexes.pop()
-                global_index = users.ensemble.shard_indexes[shard_index]
+                global_index = ensemble.shard_indexes[shard_index]
                 async with (
                     self._semaphore,
                     self._shards.pin_shard(global_index, needs_all_records=needs_all_records) as pin,
@@ -162,11 +162,9 @@ class UserReader:
         try:
             await asyncio.gather(*workers)
         except NotFoundError:
-            if (await context.fetch_catalog()).find_ensemble(users.ensemble.id) is not None:
+            if (await context.fetch_catalog()).find_ensemble(ensemble.id) is not None:
                 raise
-            raise UnavailableError(
-                f"ensemble {users.ensemble.name} was deleted during the request; repeat it"
-            ) from None
+            raise UnavailableError(f"ensemble {ensemble.name} was deleted during the request; repeat it") from None
         finally:
             objects.cancel_operations()
             for worker in workers:
