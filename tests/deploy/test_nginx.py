@@ -4,9 +4,8 @@ import json
 import os
 import shutil
 import socket
-import subprocess
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, contextmanager
+from contextlib import closing
 from http.client import HTTPSConnection
 
 import pytest
@@ -16,15 +15,14 @@ from expunge.errors import NoCleanModelError, RequestTooLargeError
 from tests.support.commands import get_json_output
 from tests.support.ensembles import SECOND_CONFIG
 from tests.support.fake_serving import find_free_port
-from tests.support.machines import DEPLOY_DIRECTORY, NODE_NAMES, MachineCluster
+from tests.support.machines import NODE_NAMES, MachineCluster
+from tests.support.nginx import RECORD_COUNT, create_large_records, create_server_config, run_nginx, suspend_role
 from tests.support.waiting import WAIT_SECONDS, wait_until
 
 pytestmark = [
     pytest.mark.xdist_group("nginx"),
     pytest.mark.skipif(not shutil.which("nginx") and not os.environ.get("CI"), reason="nginx is not on PATH"),
 ]
-
-RECORD_COUNT = 2000
 
 
 @pytest.fixture(scope="module")
@@ -39,44 +37,6 @@ def cluster(tmp_path_factory):
             shutil.copytree(directory / "certificates" / name, directory / name / "etc" / "tls", dirs_exist_ok=True)
         cluster.start_nodes()
         yield cluster
-
-
-@contextmanager
-def run_nginx(directory, port, http_config):
-    paths = [f"{name}_temp_path {directory / name};" for name in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi")]
-    (directory / "nginx.conf").write_text(f"""
-        daemon off; master_process off; pid {directory}/pid; error_log {directory}/error.log warn; events {{}}
-        http {{ access_log off; {" ".join(paths)}\n{http_config} }}
-    """)
-
-    def is_listening():
-        assert process.poll() is None, process.stderr.read()
-        with socket.socket() as probe:
-            return probe.connect_ex(("127.0.0.1", port)) == 0
-
-    with subprocess.Popen(["nginx", "-c", directory / "nginx.conf"], stderr=subprocess.PIPE) as process:
-        try:
-            wait_until(is_listening)
-            yield
-        finally:
-            process.kill()
-
-
-def create_server_config(cluster, port):
-    text = (DEPLOY_DIRECTORY / "nginx.conf").read_text()
-    for name, node in cluster.nodes.items():
-        for default_port, service in ((8700, "gateway"), (8701, "predictor")):
-            text = text.replace(f"{name}.example.com:{default_port}", f"127.0.0.1:{node.get_port(service)}")
-    text = text.replace("/etc/nginx/expunge", str(cluster.ca_file.parent))
-    return text.replace("listen 443", f"listen 127.0.0.1:{port}")
-
-
-def create_large_records():
-    """Return about 5 MB of records. nginx refuses bodies over 1 MiB by default."""
-    return [
-        {"user_id": f"u{index}", "record_id": "1", "text": f"word{index % 2} " * 400, "label": index % 2}
-        for index in range(RECORD_COUNT)
-    ]
 
 
 def import_records(cluster, url, path):
@@ -176,19 +136,6 @@ def test_refusals_of_one_client_do_not_fail_the_requests_of_others(cluster, tmp_
         refusal_statuses = {refusal.result().status for refusal in refusals}
         assert cluster.send_request(f"{url}/v1/predict", token, {"texts": ["word1"]}).status == 200
         assert refusal_statuses == {503}
-
-
-@contextmanager
-def suspend_role(cluster, role, node_names):
-    processes = cluster.list_processes(role, node_names)
-    assert processes
-    try:
-        for process in processes:
-            process.suspend()
-        yield
-    finally:
-        for process in processes:
-            process.resume()
 
 
 def test_requests_avoid_a_frozen_gateway_that_has_answered_before(cluster, tmp_path):

@@ -3,9 +3,9 @@
 import shutil
 
 from tests.deploy import test_nginx
-from tests.deploy.test_nginx import create_server_config, run_nginx
 from tests.support.fake_serving import find_free_port
 from tests.support.machines import MachineCluster
+from tests.support.nginx import create_server_config, run_nginx
 from tests.support.waiting import wait_until
 
 pytestmark = test_nginx.pytestmark

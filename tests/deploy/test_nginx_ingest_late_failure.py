@@ -8,8 +8,8 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import pytest
 
 from tests.deploy import test_nginx
-from tests.deploy.test_nginx import RECORD_COUNT, create_large_records, create_server_config, run_nginx
 from tests.support.fake_serving import find_free_port
+from tests.support.nginx import RECORD_COUNT, create_large_records, create_server_config, run_nginx
 from tests.support.waiting import WAIT_SECONDS
 
 pytestmark = test_nginx.pytestmark

@@ -5,9 +5,9 @@ import pytest
 from expunge import Client
 from expunge.errors import UnavailableError
 from tests.deploy import test_nginx
-from tests.deploy.test_nginx import create_server_config, run_nginx, suspend_role
 from tests.support.fake_serving import find_free_port
 from tests.support.machines import NODE_NAMES
+from tests.support.nginx import create_server_config, run_nginx, suspend_role
 
 pytestmark = test_nginx.pytestmark
 cluster = test_nginx.cluster

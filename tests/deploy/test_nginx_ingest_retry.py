@@ -5,8 +5,8 @@ import ssl
 from concurrent.futures import ThreadPoolExecutor
 
 from tests.deploy import test_nginx
-from tests.deploy.test_nginx import create_large_records, create_server_config, run_nginx
 from tests.support.fake_serving import find_free_port
+from tests.support.nginx import create_large_records, create_server_config, run_nginx
 from tests.support.waiting import WAIT_SECONDS
 
 pytestmark = test_nginx.pytestmark

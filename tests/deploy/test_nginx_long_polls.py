@@ -12,10 +12,10 @@ from playwright.sync_api import expect, sync_playwright
 from expunge import Client
 from expunge.client.async_client import LONG_POLL_SECONDS
 from expunge.data.records.arrow_records import encode_arrow_records
-from tests.deploy.test_nginx import create_server_config, run_nginx, suspend_role
 from tests.support.commands import get_json_output
 from tests.support.fake_serving import find_free_port
 from tests.support.machines import NODE_NAMES, MachineCluster
+from tests.support.nginx import create_server_config, run_nginx, suspend_role
 from tests.support.waiting import WAIT_SECONDS
 from tests.system.test_status_page import BROWSER_ARGUMENTS, sign_in
 
