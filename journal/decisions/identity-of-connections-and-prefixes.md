@@ -24,7 +24,8 @@ The first idea was to rank by the whole incarnation. But a cluster that is found
 disk has, and that disk's outdated members would then win. So only the number counts.
 
 One comparison of addresses remains: a record without a common node needs a replacement's number, or the same incarnation and a higher generation.
-It keeps two clusters apart to which an operator has given one id and two archives.
+It keeps two clusters apart to which an operator has given one id and two archives. At first, a record without an incarnation accepted any. An existing test then
+had an original that had stopped before its first leader, and it joined the other cluster.
 
 ## The prefix
 
@@ -42,5 +43,7 @@ Old prefixes stay in place, since copying a bucket can take hours. The first upg
 ## Limits
 
 - An empty node that reaches only another cluster with its own id and secrets joins that one. It gets the same answers from its own cluster.
-- A test restore of 0.7.0 that is upgraded without an id is such a cluster. Until a leader of the original has committed its incarnation, a higher generation of it can
-  be taken for a descendant, if the original lists its addresses.
+- A test restore of 0.7.0 that is upgraded without an id is such a cluster too. While neither it nor its original has had a leader since the upgrade, a higher
+  generation of it passes for a descendant, if the original lists its addresses.
+- A node that was down for the upgrade, and all of whose members were replaced meanwhile, cannot be told from a node of another cluster. It joins once its
+  `quorum.json` is deleted.

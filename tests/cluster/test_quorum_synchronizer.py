@@ -185,7 +185,7 @@ def test_stale_node_adopts_the_descendants_of_its_record_and_no_other_cluster():
     copy_quorum = Quorum(1, (nodes[0], *nodes[8:]), history_number=7, incarnation=RIVAL)
     for _ in records:
         copy_quorum = copy_quorum.create_next_generation(copy_quorum.members, None)
-    for quorum in records[1:]:
+    for quorum in (*records[1:], replace(records[-1], incarnation=Incarnation())):
         assert select_newest_quorum(quorum, [copy_quorum]) == quorum
 
 

@@ -44,7 +44,7 @@ def test_old_member_joins_an_unchanged_quorum_after_the_merge_of_its_disk(nodes,
     nodes.stop_nodes("defx")
     nodes.launch_nodes("a", "defxa", "--restore")
     nodes.start_nodes("defx", "defxa", "--restore")
-    wait_until(lambda: "is waiting" in nodes.read_log("a"))
+    wait_until(lambda: nodes.is_listening("a"))
     result = get_json_output("restore", "--config", tmp_path / "d.toml", "--from-disks")
     assert (result["record_count"], result["unread_nodes"]) == (3, [])
     nodes.stop_nodes("defxa")

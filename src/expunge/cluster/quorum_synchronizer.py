@@ -21,7 +21,6 @@ from msgspec.structs import replace
 from expunge.cluster.deployment import Deployment, write_quorum_file
 from expunge.config import FIRST_QUORUM_GENERATION, NodeConfig, Quorum
 from expunge.errors import ExpungeError, ForbiddenError, UnavailableError
-from expunge.identity.claims import Incarnation
 from expunge.storage.disk.durability import create_disk_error, sync_path
 from expunge.storage.metadata.interface import MetadataStore
 from expunge.storage.quorum_view import QUORUM_KEY, DeclareDiskCurrent, ExchangeQuorum
@@ -211,7 +210,8 @@ def _is_successor(record: Quorum, quorum: Quorum) -> bool:
     """Any start creates a first incarnation, so two clusters whose operator gave them one id stay apart."""
     if record.incarnation.number > max(quorum.incarnation.number, 1):
         return True
-    return quorum.incarnation in (record.incarnation, Incarnation()) and record.generation > quorum.generation
+    is_same_incarnation = record.incarnation == quorum.incarnation or not quorum.is_bootstrapped()
+    return is_same_incarnation and record.generation > quorum.generation
 
 
 async def fetch_quorum_records(pool: RpcPool, quorum: Quorum, nodes: Iterable[NodeConfig]) -> dict[NodeConfig, Quorum]:
