@@ -97,8 +97,6 @@ class PollJobs(Request["JobAssignment"], frozen=True):
     known_attempt_ids: list[int]
     # For a new leader to adopt. With None, the trainer sends them only after `JobAssignment.requests_offers`.
     offers: "tuple[OfferedJob, ...] | None" = ()
-    # By ensemble id, the most seconds by which its plug-in has delayed a poll of this trainer, by holding the GIL.
-    poll_delays: dict[int, float] | None = None
 
 
 class JobAssignment(Message, frozen=True):
@@ -114,14 +112,6 @@ class JobAssignment(Message, frozen=True):
     plug_in_ensemble_ids: tuple[int, ...] = ()
     # One trainer runs the conformance checks of this ensemble, and sends ReportModelCheck.
     unchecked_ensemble: EnsembleDefinition | None = None
-
-
-class ReportBlockedTrainer(Request[bool], frozen=True):
-    """The plug-in of `ensemble_id` has held the trainer's GIL for `blocked_seconds`. Return whether to restart it."""
-
-    trainer_id: str
-    ensemble_id: int
-    blocked_seconds: float
 
 
 class AnnounceJobEnd(Request[None], frozen=True):
