@@ -176,8 +176,6 @@ before the split into subpackages.
 
 - [An outage of the ledger archive delays acknowledgments past the deadline](bugs/archive-outage-delays-acknowledgment.md)
 - [After a loss of checkpoints, a backup can identify a purged user](bugs/backup-lost-checkpoints-identify-purged-user.md)
-- [A data file that was copied out of a Delta table imports with its deleted rows](bugs/import-copied-delta-file.md)
-- [A single rounded id string in a request is accepted](bugs/ingest-accepts-few-rounded-ids.md)
 - [Behind nginx, an ingest can get 502 while a node is down and no controller leads](bugs/nginx-ingest-gets-502-without-leader.md)
 - [Behind nginx, an ingest without two stores reports a timeout of the gateways](bugs/nginx-ingest-hides-store-loss.md)
 - [Predictions stop if grantors restart while no leader can commit](bugs/serving-restarted-grantors.md)
@@ -189,6 +187,8 @@ before the split into subpackages.
 - [A replaced cluster that starts with its last state misses the erasures of its replacement](bugs/archive-snapshot-misses-replacement.md)
 - [An empty volume in a new container applies the erasures of a rehearsal at its path](bugs/archive-empty-volume-applies-rehearsal.md)
 - [A cloned disk at the same path writes its original's archive](bugs/archive-cloned-disk.md)
+- [A data file that was copied out of a Delta table imports with its deleted rows](bugs/import-copied-delta-file.md)
+- [A single rounded id string in a request is accepted](bugs/ingest-accepts-few-rounded-ids.md)
 - [An unpromoted plug-in that hangs in its constructor delays the promoted retrains](bugs/jobs-hung-constructor.md)
 - [A plug-in's import runs beside another plug-in's training](bugs/jobs-plug-in-import-runs-at-once.md)
 - [One version gives two scores after a plug-in's pretrained weights change](bugs/models-pretrained-weights-change.md)

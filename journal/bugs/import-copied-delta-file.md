@@ -2,7 +2,7 @@
 
 Without its table's log, deletion vectors and change data, a Delta data file that `deltalake` did not write is plain Parquet, so `import` stores the rows that the table has deleted.
 
-Status: open.
+Status: a stated limit. The last section has the outcome; the others describe the earlier releases.
 
 ## Found by
 
@@ -35,3 +35,7 @@ A file of `deltalake` is also refused if its table has deleted nothing.
 
 - tests/data/test_delta_files.py
 - tests/data/test_undetectable_inputs.py::test_data_file_is_refused_outside_its_delta_table_too (expected to fail)
+
+## Outcome
+
+No reader can decide this case: the copy has the same bytes as a plain Parquet file that must import. It is damage before the input, so the manual no longer promises to detect every deletion of a source. It states the limit, and tells users to export the table's current rows. The expected failure asserted the impossible, and is deleted.

@@ -2,7 +2,7 @@
 
 A request whose only long id is `"1234567890123450000"` is stored, so an erasure of the id before rounding misses it. So is one with fewer than eight rounded digits in all.
 
-Status: open.
+Status: a stated limit. The last section has the outcome; the others describe the earlier releases.
 
 ## Found by
 
@@ -33,3 +33,7 @@ tests/data/test_whole_input_checks.py::test_fault_that_only_all_rows_show_is_ref
 tests/data/test_id_columns.py::test_two_rounded_id_strings_are_refused and
 tests/data/test_id_columns.py::test_erasure_request_with_rounded_id_strings_is_refused pass.
 tests/data/test_undetectable_inputs.py::test_request_with_one_rounded_id_string_is_refused is expected to fail.
+
+## Outcome
+
+No program can decide this case: the rounded id has the same bytes as a real one, whose every request a refusal would hit. The manual states the limit, and tells users to keep ids as text at their source. The expected failure asserted the impossible, and is deleted.

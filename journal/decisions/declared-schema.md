@@ -23,11 +23,12 @@ the misread rows and drop the few that show the problem. [Numeric dates](../bugs
 | Every row with an invalid label is a header | It misses nothing, but `--rejects-file` exists for such rows, and would always need another flag. |
 | Such a row is a header unless it is evidently a record (chosen) | Evidence is a missing label, an id or date with `@` or four digits, or a user id that a valid row has apart from its digits. |
 
-A row that has two usual column names in the columns that are read is a header even if its label is valid, as `y` is. A header matters only if a row follows it.
+A row that has two usual column names in the columns that are read is a header even if its label is valid. An independent test then passed three more headers: `id,user,X,y`, `msg 2026,user v2,text,label 2`,
+and pandas' `0,1,2` with the label first. So a single letter among numeric labels is no label, a word with a number is no evidence, and column numbers are a header. A header matters only if a row follows it.
 My first version counted any following row, and refused an existing test's file that ends in a fragment of two fields. Now that row needs three fields, the least that a record has.
 
 `bob,ho,pending` between valid rows of other named users is the same bytes as a header. It is refused, and `--single-table` declares it a record. The opposite case is a limit: a header whose label heading is a
-valid label, and that has fewer than two known names, is a valid record in every respect.
+label like the file's others, and that has fewer than two known names, is a valid record in every respect.
 
 CPU seconds to read 900,000 generated rows, in three alternating runs on a busy machine:
 

@@ -19,6 +19,8 @@ HEADERS = [
     "_c0,_c1,_c2,_c3",
     "0,1,2,3",
     "message_id,sender,text,y",
+    "id,from,X,y",
+    "msg 2026,user v2,content 1,label 2",
     "id,from,content,verdict,language",
 ]
 
@@ -50,6 +52,16 @@ def test_second_header_may_end_a_block(tmp_path, monkeypatch, block_bytes):
     monkeypatch.setattr(delimited, "_HEADER_SEARCH_BYTES", 30)
     with pytest.raises(InvalidInputError, match=r"line 4\b.* may be the header"):
         read_file(tmp_path, f"{FIRST_TABLE}message_id,sender,text,label\nm2,bob,ho,1\n")
+
+
+@pytest.mark.parametrize("header", ["0,1,2", "1,2,3"])
+def test_column_numbers_may_read_as_a_valid_record(tmp_path, header):
+    with pytest.raises(InvalidInputError, match=r"line 3\b.* may be the header"):
+        read_file(tmp_path, f"label,user_id,text\n0,17,hi\n{header}\n1,ho,18\n")
+
+
+def test_labels_may_be_letters_throughout(tmp_path):
+    assert read_file(tmp_path, "user_id,text,label\nann,hi,n\nbob,ho,y\ncy,hi,n\n") == (["ann", "bob", "cy"], [])
 
 
 def test_heading_may_be_a_declared_label(tmp_path):

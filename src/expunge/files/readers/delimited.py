@@ -28,7 +28,12 @@ from expunge.files.readers.columns import (
 )
 from expunge.files.readers.delimited_rows import END_OFFSET, FIELD_COUNT, NEXT_LINE_INDEX, scan_rows
 from expunge.files.readers.escapes import ESCAPED_FIELDS, has_export_columns
-from expunge.files.readers.second_headers import MIN_COLUMN_COUNT, match_headers, may_be_other_header
+from expunge.files.readers.second_headers import (
+    MIN_COLUMN_COUNT,
+    match_column_numbers,
+    match_headers,
+    may_be_other_header,
+)
 from expunge.files.readers.text_dumps import DUMP_ADVICE, convert_escapes, match_escapes, match_needless_quotes
 from expunge.files.readers.text_files import ENCODING_ADVICE, MAX_ROW_BYTES, open_text_file
 from expunge.files.readers.values import LabelConverter
@@ -260,7 +265,9 @@ def _check_encoding(row_texts: pa.Array, data: bytes, first_line_number: int) ->
 def _match_headers(columns: dict[str, list[pa.Array]], layout: _Layout) -> np.ndarray:
     cells = {field: arrays[0] for field, arrays in columns.items() if not field.startswith(MARKER_PREFIX)}
     names = {normalize_name(name) for name in layout.header.names if any(map(str.isalpha, name))}
-    return match_headers(cells, layout.labels, names | list_known_names())
+    is_numbered = match_column_numbers(cells, {field: layout.columns[field][0] for field in cells})
+    is_header: np.ndarray = is_numbered | match_headers(cells, layout.labels, names | list_known_names())
+    return is_header
 
 
 def _find_malformed_headers(rows: list[RejectedRow], layout: _Layout) -> Iterator[int]:
@@ -281,7 +288,7 @@ def _find_malformed_headers(rows: list[RejectedRow], layout: _Layout) -> Iterato
                 }
                 if _match_headers(columns, layout)[0]:
                     yield row.position
-            elif may_be_other_header(cells, layout.labels):
+            if may_be_other_header(cells, layout.labels):
                 yield row.position
 
 

@@ -5,6 +5,7 @@ id. Headings can be any words, so a row without a valid label counts as a header
 (journal/decisions/declared-schema.md).
 """
 
+import functools
 from collections.abc import Collection, Iterable, Iterator
 
 import numpy as np
@@ -19,6 +20,8 @@ from expunge.files.readers.values import LabelConverter
 
 # An address, a long number, a UUID or a date. No heading has that.
 _VALUE_PATTERN = r"@|\d.*\d.*\d.*\d"
+# Such as `sender 2026`, which may also be a heading.
+_NUMBERED_WORD_PATTERN = r"^\pL[\pL _-]*\d+$"
 # A user id, a text and a label.
 MIN_COLUMN_COUNT = 3
 
@@ -28,29 +31,55 @@ def match_headers(cells: dict[str, pa.Array], labels: LabelConverter, known_name
 
     `known_names` are normalized column names.
     """
-    name_counts = np.zeros(len(next(iter(cells.values()), [])), np.int8)
+    lacks_label = np.zeros(len(next(iter(cells.values()), [])), np.bool_)
+    if "label" in cells:
+        lacks_label = _match_headings(cells["label"], labels)
+    # Two signs of these make a header: no label, and each cell that is a column name.
+    sign_counts = lacks_label.astype(np.int8)
     for field in cells.keys() - {"label", "text"}:
         # For speed, this skips the commonest ids and dates, which have a digit as their third character.
         has_digit = pc.ascii_is_decimal(pc.utf8_slice_codeunits(cells[field], 2, 3))
-        _count_names(cells[field], np.flatnonzero(pc.invert(has_digit)), known_names, name_counts)
+        _count_names(cells[field], np.flatnonzero(pc.invert(has_digit)), known_names, sign_counts)
     if "text" in cells:
-        _count_names(cells["text"], np.flatnonzero(name_counts), known_names, name_counts)
-    # Such a row may have a heading that is a valid label, such as `y`.
-    is_header: np.ndarray = name_counts >= 2
-    if "label" not in cells or "user_id" not in cells:
-        return is_header
-    has_label = np.asarray(labels.map_labels(cells["label"]).is_valid())
-    if has_label.all():
-        return is_header
-    is_record = has_label | np.asarray(pc.is_in(pc.ascii_lower(cells["label"]), pa.array(NULL_SPELLINGS)))
-    for field in cells.keys() & {"user_id", "record_id", "created_at"}:
-        is_record |= np.asarray(pc.match_substring_regex(cells[field], _VALUE_PATTERN))
-    # `u7` is an id if `u12` is one. That says nothing about the headings 0, 1 and 2 that pandas writes.
-    id_forms = pc.replace_substring_regex(cells["user_id"], "[0-9]+", "0")
-    is_numbered = np.logical_and.reduce([np.asarray(pc.ascii_is_decimal(column)) for column in cells.values()])
-    is_record |= np.asarray(pc.is_in(id_forms, id_forms.filter(has_label))) & ~is_numbered
-    is_header |= ~is_record
+        _count_names(cells["text"], np.flatnonzero(sign_counts), known_names, sign_counts)
+    is_header: np.ndarray = sign_counts >= 2
+    if lacks_label.any():
+        is_header |= lacks_label & ~_match_records(cells, ~lacks_label)
     return is_header
+
+
+def _match_headings(cells: pa.Array, labels: LabelConverter) -> np.ndarray:
+    """Return whether each of the label column's `cells` may be a heading. Among 0 and 1, so may the label `y`."""
+    spellings = cells.unique()
+    has_numbers = pc.any(pc.ascii_is_decimal(spellings)).as_py()
+    headings = [
+        text
+        for text in spellings.to_pylist()
+        if text.strip().lower() not in NULL_SPELLINGS
+        and (not labels.is_valid_label(text) or (has_numbers and len(text) == 1 and text.isalpha()))
+    ]
+    return np.asarray(pc.is_in(cells, pa.array(headings, cells.type)))
+
+
+def _match_records(cells: dict[str, pa.Array], has_label: np.ndarray) -> np.ndarray:
+    """Return whether each row has an id or a date that is no heading."""
+    is_record = np.zeros(len(has_label), np.bool_)
+    for field in cells.keys() & {"user_id", "record_id", "created_at"}:
+        is_value = pc.match_substring_regex(cells[field], _VALUE_PATTERN)
+        is_record |= np.asarray(pc.and_not(is_value, pc.match_substring_regex(cells[field], _NUMBERED_WORD_PATTERN)))
+    if "user_id" in cells:
+        # `u7` is an id if `u12` is one.
+        id_forms = pc.replace_substring_regex(cells["user_id"], "[0-9]+", "0")
+        is_record |= np.asarray(pc.is_in(id_forms, id_forms.filter(has_label)))
+    return is_record
+
+
+def match_column_numbers(cells: dict[str, pa.Array], column_indexes: dict[str, int]) -> np.ndarray:
+    """Return whether each row of `cells` numbers its columns from 0, as pandas does, or from 1."""
+    if not cells:  # Partitions hold every field.
+        return np.zeros(0, np.bool_)
+    masks = ([pc.equal(cells[field], str(column_indexes[field] + start)) for field in cells] for start in (0, 1))
+    return np.asarray(pc.or_(*(functools.reduce(pc.and_, field_masks) for field_masks in masks)))
 
 
 def _count_names(column: pa.Array, rows: np.ndarray, names: Collection[str], counts: np.ndarray) -> None:
