@@ -56,9 +56,13 @@ def _match_headings(cells: pa.Array, labels: LabelConverter) -> np.ndarray:
         text
         for text in spellings.to_pylist()
         if text.strip().lower() not in NULL_SPELLINGS
-        and (not labels.is_valid_label(text) or (has_numbers and len(text) == 1 and text.isalpha()))
+        and (not labels.is_valid_label(text) or (has_numbers and _is_letter(text)))
     ]
     return np.asarray(pc.is_in(cells, pa.array(headings, cells.type)))
+
+
+def _is_letter(text: str) -> bool:
+    return len(text) == 1 and text.isalpha()
 
 
 def _match_records(cells: dict[str, pa.Array], has_label: np.ndarray) -> np.ndarray:
@@ -91,9 +95,8 @@ def _count_names(column: pa.Array, rows: np.ndarray, names: Collection[str], cou
 def may_be_other_header(cells: list[str], labels: LabelConverter) -> bool:
     """Return whether `cells`, a row with another field count than the header, may head a table of that width."""
     has_value = pc.match_substring_regex(pa.array(cells), _VALUE_PATTERN).true_count
-    return len(set(map(normalize_name, cells)) - {""}) >= MIN_COLUMN_COUNT and not (
-        has_value or any(map(labels.is_valid_label, cells))
-    )
+    has_label = any(labels.is_valid_label(cell) and not _is_letter(cell) for cell in cells)
+    return len(set(map(normalize_name, cells)) - {""}) >= MIN_COLUMN_COUNT and not (has_value or has_label)
 
 
 def check_single_table(blocks: Iterable[RecordBlock]) -> Iterator[RecordBlock]:
