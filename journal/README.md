@@ -181,6 +181,7 @@ before the split into subpackages.
 - [Predictions stop if grantors restart while no leader can commit](bugs/serving-restarted-grantors.md)
 - [A slow prediction request gets 503 under frequent erasures](bugs/serving-slow-request-fails-under-erasures.md)
 - [Without a leader, a restarted predictor waits if the metadata store lacks the active version](bugs/serving-store-lacks-active-version.md)
+- [A request can make an unpromoted plug-in stop a predictor](bugs/serving-candidate-crashes-predictor.md)
 
 ## Fixed bugs
 

@@ -23,52 +23,26 @@ from faults.memory_search import read_shared_buffers
 from tests.services.test_trainer import RECORDS, run_trainer
 from tests.support.in_memory_shard import ONE_SHARD, InMemoryShard, compute_expected_digest, create_record
 from tests.support.model_plugins import ByteModel
+from tests.support.plug_in_faults import HOSTILE_MODEL_NAME, is_running, open_fault_directory
 from tests.support.waiting import WAIT_SECONDS, wait_until_async
 
 wait_until = functools.partial(wait_until_async, timeout_seconds=WAIT_SECONDS)
 
-HOSTILE_MODULE = "tests.support.hostile_plug_in"
-HOSTILE = replace(ONE_SHARD, model=ModelConfig(f"{HOSTILE_MODULE}:HostileModel"))
+HOSTILE = replace(ONE_SHARD, model=ModelConfig(HOSTILE_MODEL_NAME))
 PLUG_IN = replace(ONE_SHARD, model=ModelConfig("tests.support.model_plugins:ByteModel"))
 START_STEPS = ("import", "constructor", "warm_up")
 JOB_STEPS = ("slice", "export")
 
 
-class FaultDirectory:
-    """Controls `hostile_plug_in`."""
-
-    def __init__(self, path):
-        self._path = path
-        (path / "steps").touch()
-
-    def start_fault(self, step, action):
-        (self._path / "fault").write_text(f"{step} {action}")
-
-    def end_fault(self):
-        (self._path / "fault").unlink(missing_ok=True)
-
-    def list_pids(self, step):
-        lines = (self._path / "steps").read_text().splitlines()
-        return [int(line.split()[1]) for line in lines if line.startswith(f"{step} ")]
-
-
 @pytest.fixture
 def faults(tmp_path, monkeypatch):
-    monkeypatch.setenv("HOSTILE_PLUG_IN_DIRECTORY", str(tmp_path))
-    yield (directory := FaultDirectory(tmp_path))
-    directory.end_fault()
-    assert HOSTILE_MODULE not in sys.modules
+    with open_fault_directory(tmp_path, monkeypatch) as directory:
+        yield directory
 
 
 def create_job(cluster, ensemble_id, specification, kind="train", **fields):
     ensemble = cluster.ensembles.setdefault(ensemble_id, EnsembleDefinition(ensemble_id, "next", specification))
     return replace(cluster.shard.create_job(kind), ensemble=ensemble, **fields)
-
-
-def is_running(pid):
-    with contextlib.suppress(psutil.NoSuchProcess):
-        return psutil.Process(pid).status() != psutil.STATUS_ZOMBIE
-    return False
 
 
 async def check_other_ensembles_train(cluster, *kept_jobs, is_pipelined=False):

@@ -45,5 +45,10 @@ class HostileModel(ByteModel):
             run_step("export")
         return super().export_weights(state)
 
+    def compute_logits(self, weights, inputs):
+        if "fatal" in unpack_texts(inputs):
+            run_step("request")
+        return super().compute_logits(weights, inputs)
+
 
 run_step("import")

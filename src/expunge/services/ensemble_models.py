@@ -3,7 +3,7 @@
 A plug-in may be upgraded or uninstalled while its node runs, so each process compares the version that it imports.
 """
 
-from expunge.catalog import EnsembleDefinition, create_built_in_specification, create_default_catalog, is_plug_in
+from expunge.catalog import EnsembleDefinition, create_built_in_specification, is_plug_in
 from expunge.config import TrainingSpecification
 from expunge.errors import InvalidInputError
 from expunge.formats import ClusterIdentity
@@ -29,21 +29,6 @@ def check_model_version(ensemble: EnsembleDefinition, identity: ClusterIdentity,
         )
 
 
-def find_initial_model(identity: ClusterIdentity) -> Model | None:
-    """Return None if this machine lacks it. Its ensemble may be deleted, so only a use of the model is an error."""
-    try:
-        return load_ensemble_model(create_default_catalog(identity.specification).get_ensemble(None), identity)
-    except Exception:  # A plug-in's import and constructor may raise anything.
-        return None
-
-
 def select_built_in_specification(specification: TrainingSpecification) -> TrainingSpecification:
     """Return the specification whose kernels a process loads at its start, which imports no plug-in."""
     return create_built_in_specification(specification) if is_plug_in(specification) else specification
-
-
-def select_preloaded_specification(identity: ClusterIdentity) -> TrainingSpecification:
-    """Return the specification whose kernels a process loads at its start."""
-    if find_initial_model(identity) is None:
-        return create_built_in_specification(identity.specification)
-    return identity.specification

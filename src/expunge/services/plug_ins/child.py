@@ -14,6 +14,7 @@ from typing import Any, NoReturn
 import msgspec
 from setproctitle import setproctitle
 
+from expunge.catalog import PinRole
 from expunge.config import TrainingSpecification
 from expunge.errors import ExpungeError, InvalidInputError
 from expunge.models.base import Texts
@@ -35,13 +36,13 @@ Reply = tuple[object, Sequence[Buffer]]
 
 
 class LoadedPlugIn:
-    def __init__(self, specification: TrainingSpecification, buffers: SharedBuffers) -> None:
+    def __init__(self, specification: TrainingSpecification, role: PinRole, buffers: SharedBuffers) -> None:
         self._specification = specification
         self._buffers = buffers
         self.model = load_model(specification)
         self._file_statuses = self._read_file_statuses()
         # This also warms the plug-in up, so that no job's duration includes a compilation.
-        self.fingerprint = compute_fingerprint(specification, self.model, "training")
+        self.fingerprint = compute_fingerprint(specification, self.model, role)
         self._probe = ModelProbe(specification, self.model)
         self._state = self._create_state()
 
@@ -107,7 +108,8 @@ def _serve_requests(channel: Channel) -> None:
         failure = None
         try:
             if plug_in is None:
-                plug_in = LoadedPlugIn(msgspec.json.decode(payload, type=TrainingSpecification), buffers)
+                specification, role = msgspec.json.decode(payload, type=tuple[TrainingSpecification, PinRole])
+                plug_in = LoadedPlugIn(specification, role, buffers)
                 reply = [plug_in.model.version, plug_in.fingerprint], []
             else:
                 reply = plug_in.answer_request(request, payload)

@@ -12,7 +12,7 @@ from typing import Any, NamedTuple
 
 import msgspec
 
-from expunge.catalog import ModelFingerprint
+from expunge.catalog import ModelFingerprint, PinRole
 from expunge.config import TrainingSpecification
 from expunge.errors import ExpungeError, InvalidInputError
 from expunge.models.weights import Buffer
@@ -33,13 +33,17 @@ class PlugInError(ExpungeError):
     """The plug-in has raised an exception of its own, or its process has ended."""
 
 
+class LoadTimeoutError(PlugInError):
+    pass
+
+
 class LoadedModel(NamedTuple):
     version: str
     fingerprint: ModelFingerprint
 
 
 class PlugInProcess:
-    """The process and its descendants end with `kill`, and with this process. One thread at a time may call it."""
+    """The process and its descendants end with `close`, and with this process. One thread at a time may call it."""
 
     def __init__(self) -> None:
         connection, child_connection = socket.socketpair()
@@ -64,13 +68,20 @@ class PlugInProcess:
     def is_running(self) -> bool:
         return not self._is_killed and not self._exit.done()
 
-    def kill(self) -> None:
+    def close(self) -> None:
+        """Kill the process, and return at once."""
         self._is_killed = True
         self._process.kill()
 
-    async def load_model(self, specification: TrainingSpecification) -> LoadedModel:
+    async def load_model(
+        self, specification: TrainingSpecification, role: PinRole, timeout_seconds: float
+    ) -> LoadedModel:
         """This must be the first call."""
-        result = await self.call_in_thread("load_model", [msgspec.json.encode(specification)])
+        try:
+            async with asyncio.timeout(timeout_seconds):
+                result = await self.call_in_thread("load_model", [msgspec.json.encode([specification, role])])
+        except TimeoutError:
+            raise LoadTimeoutError(f"the plug-in did not load within {timeout_seconds:g} s") from None
         return msgspec.convert(result, LoadedModel)
 
     async def call_in_thread(self, name: str, parts: Sequence[Buffer] = ()) -> Any:
@@ -78,7 +89,7 @@ class PlugInProcess:
         try:
             result, _ = await asyncio.wrap_future(self._executor.submit(self.call, [name], parts, SharedBuffers()))
         except BaseException:
-            self.kill()
+            self.close()
             raise
         return result
 
@@ -89,7 +100,7 @@ class PlugInProcess:
             (failure, result), payload = self._channel.receive_message(buffers)
             del mapping
         except BaseException as error:
-            self.kill()  # A part of a message may remain in the socket.
+            self.close()  # A part of a message may remain in the socket.
             if isinstance(error, ConnectionError):
                 status = self._exit.result()
                 raise PlugInError(f"the plug-in's process ended with status {status}") from None

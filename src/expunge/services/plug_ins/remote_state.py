@@ -53,7 +53,7 @@ class RemoteTrainingState:
     def verify_model(self) -> None:
         """A failure ends the process. The next process is compared with the pin."""
         if self._call("has_changed")[0]:
-            self._process.kill()
+            self._process.close()
             raise PlugInError("the plug-in's files or probe logits have changed since its process started")
 
     def close(self) -> None:

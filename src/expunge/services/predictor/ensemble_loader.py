@@ -27,6 +27,7 @@ from expunge.models.weights import decode_weights, encode_weights
 from expunge.protocol import VersionUpdate
 from expunge.services.ensemble_models import load_ensemble_model
 from expunge.services.leader_client import LeaderCaller
+from expunge.services.plug_ins.trial import try_unpromoted_plug_in
 from expunge.services.predictor.committed_versions import CommittedVersion
 from expunge.services.predictor.model_loader import ModelLoader
 from expunge.services.predictor.plug_in_monitor import MonitoredEnsemble, PlugInMonitor
@@ -40,7 +41,9 @@ logger = logging.getLogger(__name__)
 # Each voter with its local shard index.
 ShardVoters = frozenset[tuple[int, Voter]]
 
-MODEL_RETRY_SECONDS = 5
+# The load of a model may take seconds of CPU time, so the delay between its attempts doubles.
+MODEL_RETRY_SECONDS = 1
+MAX_MODEL_RETRY_SECONDS = 30
 MONITOR_INTERVAL_SECONDS = 0.25
 LOAD_RETRY_SECONDS = 0.1
 # What was loaded for an announcement is kept for this long, in which the leader commits it or never will.
@@ -187,15 +190,19 @@ class EnsembleLoader:
             monitor = PlugInMonitor(specification, model, resources.leader) if is_plug_in(specification) else None
             return self._create_loader(model), monitor
 
+        retry_seconds = MODEL_RETRY_SECONDS
         while self._loader is None:
             try:
+                if catalog := self._latest.catalog:
+                    await try_unpromoted_plug_in(self._definition, catalog)
                 loader, self._monitor = await asyncio.to_thread(load_model)
                 if self._monitor and (pin_error := await self._monitor.wait_for_pin(lambda: self._definition)):
                     raise InvalidInputError(pin_error)
                 self._loader = loader
             except (Exception, SystemExit) as error:
                 self._set_model_error(str(error) if isinstance(error, ExpungeError) else type(error).__name__)
-                await asyncio.sleep(MODEL_RETRY_SECONDS)
+                await asyncio.sleep(retry_seconds)
+                retry_seconds = min(2 * retry_seconds, MAX_MODEL_RETRY_SECONDS)
         self._set_model_error(None)
         self._start_loads()
         if self._monitor:

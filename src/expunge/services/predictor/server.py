@@ -9,7 +9,7 @@ import threading
 from collections.abc import Sequence
 from pathlib import Path
 
-from expunge.catalog import MAX_ENSEMBLE_COUNT, MAX_SHARD_COUNT, Catalog
+from expunge.catalog import MAX_ENSEMBLE_COUNT, MAX_SHARD_COUNT, Catalog, is_plug_in
 from expunge.config import NodeConfig, ProcessSettings, TrainingSpecification
 from expunge.control.quorum.lease import Lease
 from expunge.errors import InvalidInputError
@@ -18,7 +18,7 @@ from expunge.models.registry import load_model
 from expunge.protocol import WORKER_NAME_PREFIX
 from expunge.services.authorization import Authorizer, DigestAuthorizer, TokenDigests
 from expunge.services.clock import follow_hardware_clock, read_clock, read_lease_clock
-from expunge.services.ensemble_models import select_preloaded_specification
+from expunge.services.ensemble_models import select_built_in_specification
 from expunge.services.grantor.client import GrantorCaller, GrantorClient
 from expunge.services.identity import create_identity
 from expunge.services.leader_client import LeaderCaller, LeaderClient
@@ -58,8 +58,10 @@ def reserve_file_descriptors(specification: TrainingSpecification) -> int:
 
     A swap may hold two models for each shard.
     """
-    shard_count, fusion = specification.ensemble.shard_count, create_fusion(specification, load_model(specification))
-    descriptors_per_model = DESCRIPTORS_PER_SHARED_MODEL if fusion is None else 1
+    shard_count = specification.ensemble.shard_count
+    # A plug-in is not loaded yet. Its models are shared only as far as `count_sharing_slots` allows.
+    is_shared = not is_plug_in(specification) and create_fusion(specification, load_model(specification)) is None
+    descriptors_per_model = DESCRIPTORS_PER_SHARED_MODEL if is_shared else 1
     reserved_count = 2 * descriptors_per_model * shard_count + RESERVED_FILE_COUNT
     soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     file_limit = reserved_count + MAX_CONNECTION_COUNT
@@ -221,8 +223,8 @@ class Predictor:
 
 
 def prepare_predictor_process(settings: ProcessSettings) -> HttpLimits:
-    specification = select_preloaded_specification(create_identity(settings))
-    http_limits = HttpLimits(reserve_file_descriptors(specification))
+    http_limits = HttpLimits(reserve_file_descriptors(settings.config.get_specification()))
+    specification = select_built_in_specification(settings.config.get_specification())
     compile_scoring_kernels(specification, load_model(specification))
     return http_limits
 

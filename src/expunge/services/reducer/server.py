@@ -21,6 +21,7 @@ from expunge.services.ensemble_models import load_ensemble_model
 from expunge.services.identity import create_identity
 from expunge.services.model_reads import ModelReader
 from expunge.services.node_ledger import EntryCache, NodeLedger, ReadCachedAncestors
+from expunge.services.plug_ins.trial import try_unpromoted_plug_in
 from expunge.services.reducer.known_voters import KnownVoters
 from expunge.services.reducer.sum_service import SumService
 from expunge.services.store.concurrency import repeat_forever, run_until_stopped
@@ -54,6 +55,7 @@ class Reducer:
         self._settings = settings
         self._pool = pool
         self._catalog = resolve_catalog(None, settings.config)
+        self._trials: dict[int, asyncio.Task[None]] = {}
         self._objects = open_object_store(settings, pool)
         self._models: ModelReader[Buffer] = ModelReader(self._objects.get)
         self._ledger = NodeLedger(pool, open_quorum_view(settings), None)
@@ -141,8 +143,16 @@ class Reducer:
             await self._update_layout()
         if (ensemble := self._catalog.find_ensemble(ensemble_id)) is None:
             raise UnavailableError(f"{self._settings.node.name} knows no ensemble with {ensemble_id=}")
+        await self._wait_for_trial(ensemble)
         fusion = await asyncio.to_thread(_load_fusion, ensemble, create_identity(self._settings))
         return SumService(fusion, self._settings.node.name, self._models, self._reducers)
+
+    async def _wait_for_trial(self, ensemble: EnsembleDefinition) -> None:
+        """A trial may outlast the call that starts it, so a later call takes its result."""
+        if ensemble.id not in self._trials:
+            self._trials[ensemble.id] = asyncio.create_task(try_unpromoted_plug_in(ensemble, self._catalog))
+        await asyncio.wait([self._trials[ensemble.id]])
+        self._trials.pop(ensemble.id).result()
 
 
 def _load_fusion(ensemble: EnsembleDefinition, identity: ClusterIdentity) -> Fusion:

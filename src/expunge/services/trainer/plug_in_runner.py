@@ -21,7 +21,7 @@ from expunge.services.ensemble_models import check_model_version
 from expunge.services.leader_client import LeaderCaller
 from expunge.services.object_access import BlockingObjectAccess
 from expunge.services.plug_ins.channel import SharedBuffers
-from expunge.services.plug_ins.process import LoadedModel, PlugInError, PlugInProcess
+from expunge.services.plug_ins.process import LoadedModel, LoadTimeoutError, PlugInError, PlugInProcess
 from expunge.services.plug_ins.remote_state import RemoteTrainingState
 from expunge.training.context import hold_lock
 from expunge.training.training_state import TrainingState
@@ -57,10 +57,10 @@ class PlugInRunner:
 
     def close(self) -> None:
         self._is_closed = True
-        self._process.kill()
+        self._process.close()
 
     def restart_process(self, process: PlugInProcess) -> None:
-        process.kill()
+        process.close()
         if process is self._process and not self._is_closed:
             self._create_process()
 
@@ -89,18 +89,17 @@ class PlugInRunner:
     def _end_failed_process(self, process: PlugInProcess) -> None:
         if asyncio.get_running_loop().time() >= self._retry_time:
             self._retry_time = asyncio.get_running_loop().time() + START_RETRY_SECONDS
-        process.kill()
+        process.close()
 
     async def _load_model(self, process: PlugInProcess) -> LoadedModel | ExpungeError:
         """A failure is the result, because no job may be waiting for it."""
         failure: ExpungeError
         try:
-            async with asyncio.timeout(self._start_timeout_seconds):
-                model = await process.load_model(self._ensemble.specification)
+            model = await process.load_model(self._ensemble.specification, "training", self._start_timeout_seconds)
             check_model_version(self._ensemble, self._identity, model.version)
             return model
-        except TimeoutError:
-            failure = PlugInError(f"the plug-in did not load within {self._start_timeout_seconds} s")
+        except LoadTimeoutError as error:
+            failure = error
             self._start_timeout_seconds *= 2
         except InvalidInputError as error:
             failure = UnusableModelError(str(error))
