@@ -1,4 +1,4 @@
-"""A linear support vector machine in NumPy as an Expunge plug-in, which is served as one model. See docs/plug-ins.md.
+"""A linear support vector machine in NumPy as an Expunge plug-in, served as one model: docs/guides/serve-a-plug-in.md.
 
 PYTHONPATH=examples/linear_model expunge up --config examples/linear_model/expunge.toml
 """

@@ -1,4 +1,4 @@
-"""A PyTorch text classifier as an Expunge plug-in: an embedding bag and a hidden layer. See docs/plug-ins.md.
+"""A PyTorch text classifier as a plug-in: an embedding bag and a hidden layer. See docs/guides/write-a-plug-in.md.
 
 PYTHONPATH=examples/pytorch_model expunge check-model --config examples/pytorch_model/expunge.toml
 PYTHONPATH=examples/pytorch_model expunge up --config examples/pytorch_model/expunge.toml

@@ -1,4 +1,4 @@
-"""Functions for the authors of plug-ins. docs/plug-ins.md shows their use."""
+"""Functions for the authors of plug-ins. docs/guides/serve-a-plug-in.md and check-a-plug-in.md show their use."""
 
 import numpy as np
 

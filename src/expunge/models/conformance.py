@@ -207,7 +207,7 @@ def _check_predictions(specification: TrainingSpecification) -> None:
             served_logits.tobytes() == logits.tobytes(),
             f"with {batch_size=}, {_describe_difference(served_logits, logits)}: a logit must depend only on `weights`"
             " and its own input. If the cause is rounding, which differs for each batch size and memory alignment, make"
-            " the sums exact with `round_to_fixed_point` (docs/plug-ins.md)",
+            " the sums exact with `round_to_fixed_point` (docs/guides/check-a-plug-in.md)",
         )
 
 
