@@ -34,3 +34,26 @@ so both write the same bytes. Rewrite and copy jobs need no model: their only us
   job can start no write. The child does the same to inputs that a plug-in has kept.
 - **Replies are MessagePack.** Unpickling a plug-in's exception would import it into the trainer.
 - One rule of the watchdog remains: a thread that outlives its cancellation by 30 s, as on a stalled disk, restarts the trainer.
+
+## Cost
+
+One trainer against a scripted leader, with objects in memory, on four cores of a busy machine. Each cell has the median job of three alternating runs.
+The weights are equal before and after.
+
+| Model | Job | Before | After |
+|---|---|---|---|
+| `logistic` | 24 slices of 500 records | 23, 18, 19 ms | 18, 19, 22 ms |
+| `subword` | The same | 28, 23, 27 ms | 24, 28, 25 ms |
+| The linear example | The same | 49, 40, 59 ms | 50, 68, 48 ms |
+| A state of 270 MB that only adds to itself | 2 checkpoints and a model of 90 MB | 1.5, 1.6, 2.2 s | 2.1, 2.1, 2.0 s |
+
+The built-in models are within the noise. The large state takes 2.4 CPU-seconds against 1.8 to 2.2. That was not profiled; a memory file's small pages are the
+likely cause. A first job waits 0.9 s for a NumPy plug-in's start, and 2.5 s more with the large state, for its probes.
+
+## The other places that load a plug-in
+
+| Place | Now |
+|---|---|
+| Predictor, reducer | They import it. An unpromoted one must first load in a child, and none is imported before the catalog names it. [A fault in a request](../bugs/serving-candidate-crashes-predictor.md) is open. |
+| Supervisor, worker, `ensemble create` | They already used a child. A hung import delays that start or that command, which the operator sees. |
+| Gateway | It needed the plug-in only to copy checkpoints into a backup, which no longer has any. |

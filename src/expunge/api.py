@@ -204,6 +204,8 @@ class EnsembleStatus(Struct, frozen=True):
     specification: TrainingSpecification
     # The last failed job of any of its shards, until that shard's next job succeeds.
     error: str | None = None
+    # A trainer has yet to finish the plug-in's conformance checks. A failure is the problem `model_nonconforming`.
+    has_pending_checks: bool = False
 
 
 class EnsembleList(Struct, frozen=True):

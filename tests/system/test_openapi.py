@@ -98,6 +98,8 @@ def test_every_operation_answers_as_documented(cluster, document):
             target = path.format(name="node-3")  # It is no member, so the request is complete at once.
         if path.startswith("/v1/ensembles/"):
             target = path.format(name="second" if method in ("PUT", "DELETE") else "default")
+        if path.endswith("/pins"):
+            target = path.format(name="default")
         body = EXAMPLE_BODIES[item["operationId"]] if "requestBody" in item else None
         if body is not None:
             validate_body(document, item["requestBody"]["content"], body)

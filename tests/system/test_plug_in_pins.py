@@ -4,7 +4,9 @@ import signal
 
 import pytest
 
+from tests.support.commands import get_json_output
 from tests.support.pretrained_plug_ins import write_base
+from tests.support.restores import run_backup, run_restore
 from tests.support.system import create_records, send_request
 from tests.support.waiting import WAIT_SECONDS, wait_until
 from tests.system.test_plug_in_versions import get_problem_message
@@ -89,3 +91,33 @@ def test_running_process_stops_when_its_mapped_weights_change(start_cluster, tmp
         assert client.wait_until_settled(WAIT_SECONDS).record_count == len(RECORDS)
         assert wait_until(lambda: find_score(cluster)) == pytest.approx(score, abs=0.01)
         assert all(client.audit_shard(index).is_match for index in range(2))
+
+
+def test_pin_survives_a_restore_until_the_operator_removes_it(start_cluster, tmp_path):
+    base_path = write_base(tmp_path / "base", 2)
+    cluster = start_cluster(create_config("UndeclaredBaseModel", base_path), node_count=1)
+    with cluster.create_client() as client:
+        score = ingest_records(cluster, client)
+        client.unpin_ensemble("default")  # The running predictor sets the same pin again.
+        wait_until(lambda: not client.get_ensemble("default").has_pending_checks)
+        assert wait_until(lambda: find_score(cluster)) == score
+        run_backup(cluster, tmp_path / "backup")
+    cluster.stop()
+    write_base(base_path, 2 + 1e-9)
+    run_restore(cluster, tmp_path / "backup")
+    cluster.start()
+    with cluster.create_client() as client:
+        wait_until(lambda: "probe inputs differ" in get_problem_message(client, "predictions_stopped"))
+        client.erase(["unknown"])
+        version = client.get_status().version
+        get_json_output("ensemble", "unpin", "default", "--data-directory", cluster.data_directory)
+        assert score != wait_until(lambda: find_score(cluster)) == pytest.approx(score)
+        assert client.predict(["hello"]).version > version
+
+
+def test_checks_that_a_start_skips_are_reported_later(start_cluster, tmp_path):
+    cluster = start_cluster(create_config("SlowUnseededModel", write_base(tmp_path / "base", 2)), node_count=1)
+    with cluster.create_client() as client:
+        wait_until(lambda: not client.get_ensemble("default").has_pending_checks)
+        assert "(repeated_run)" in get_problem_message(client, "model_nonconforming")
+        assert client.get_status().health != "healthy"

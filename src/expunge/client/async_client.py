@@ -529,6 +529,11 @@ class AsyncClient:
         await self._version_order.observe_version(promotion.version)
         return promotion
 
+    async def unpin_ensemble(self, name: str) -> None:
+        """Let the next trainer and the next predictor pin the ensemble's plug-in again, as after a change of CPU."""
+        request = HttpRequest("DELETE", await self._add_revision(f"{get_ensemble_path(name)}/pins"))
+        await self._gateways.call_long_running(request)
+
     async def delete_ensemble(self, name: str) -> None:
         """Delete an unpromoted ensemble. The others keep all records."""
         await self._gateways.call_long_running(HttpRequest("DELETE", await self._add_revision(get_ensemble_path(name))))

@@ -235,6 +235,7 @@ class Client:
     list_ensembles = create_blocking_method(AsyncClient.list_ensembles)
     wait_until_built = create_blocking_method(AsyncClient.wait_until_built)
     promote_ensemble = create_blocking_method(AsyncClient.promote_ensemble)
+    unpin_ensemble = create_blocking_method(AsyncClient.unpin_ensemble)
     delete_ensemble = create_blocking_method(AsyncClient.delete_ensemble)
     accept_recovery = create_blocking_method(AsyncClient.accept_recovery)
     confirm_retention = create_blocking_method(AsyncClient.confirm_retention)

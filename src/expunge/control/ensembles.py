@@ -22,7 +22,6 @@ from expunge.catalog import (
     Catalog,
     EnsembleDefinition,
     check_ensemble_name,
-    is_plug_in,
 )
 from expunge.config import Config
 from expunge.control.ingest import MAX_UNCOMPACTED_BATCHES, IngestTracker
@@ -156,8 +155,6 @@ class EnsembleManager:
     def unpin_ensemble(self, request: UnpinEnsemble) -> None:
         """A process that matched the old pin and still runs is the first to report, so this alone stops none."""
         ensemble = self._shards.catalog.get_ensemble(request.name)
-        if not is_plug_in(ensemble.specification):
-            raise ConflictError(f"ensemble {ensemble.name} has a built-in model, which has no pins")
         self.history.check_revision(request.revision, ensemble.name)
         self.history.record_change(ensemble.name)
         self._update_ensemble(replace(ensemble, training_pin=None, serving_pin=None, check_error=None))

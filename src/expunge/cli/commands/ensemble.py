@@ -28,7 +28,7 @@ def format_ensembles(ensembles: Sequence[EnsembleStatus]) -> str:
             item.specification.model.name,
             f"{item.voting_shards:,} of {item.total_shards:,}",
             f"{item.record_count:,}",
-            item.error or "",
+            item.error or ("checking the plug-in" if item.has_pending_checks else ""),
         )
         for item in ensembles
     ]
@@ -120,6 +120,25 @@ def list_ensembles(*, connection: ConnectionOptions = DEFAULT_CONNECTION, json: 
     with open_client(connection) as client:
         ensembles = client.list_ensembles()
     print_result(EnsembleList(ensembles), format_ensembles(ensembles), json)
+
+
+@run_ensemble.command(name="unpin")
+def unpin_ensemble(name: str, /, *, connection: ConnectionOptions = DEFAULT_CONNECTION, json: bool = False) -> None:
+    """Accept the scores that a plug-in computes now, after new CPUs or libraries have changed their last bits.
+
+    For other pretrained weights or other code, create an ensemble instead, because this retrains no shard.
+
+    Parameters
+    ----------
+    name
+        An ensemble with a plug-in.
+    json
+        Print the result as JSON.
+    """
+    with open_client(connection) as client:
+        client.unpin_ensemble(name)
+        status = client.get_ensemble(name)
+    print_result(status, f"The next trainer and the next predictor to report will pin ensemble {name}.", json)
 
 
 @run_ensemble.command(name="delete")

@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 
 from expunge.api import EnsembleStatus, Problem
-from expunge.catalog import EnsembleDefinition
+from expunge.catalog import EnsembleDefinition, is_plug_in
 from expunge.control.machine import ControlMachine
 from expunge.control.status.build_progress import estimate_build_progress
 from expunge.control.status.health import create_problem, format_index_ranges
@@ -31,6 +31,7 @@ def create_ensemble_status(machine: ControlMachine, ensemble: EnsembleDefinition
         record_count=sum(shard.record.record_count for shard in shards),
         specification=ensemble.specification,
         error=next((shard.error for shard in shards if shard.error is not None), model_error),
+        has_pending_checks=is_plug_in(ensemble.specification) and ensemble.check_error is None,
     )
 
 

@@ -84,6 +84,13 @@ class EnsembleRoutes:
                 self.delete_ensemble,
                 Contract(api.DeletedEnsemble, query=RevisionQuery),
             ),
+            Endpoint(
+                "DELETE",
+                "/v1/ensembles/{name}/pins",
+                "admin",
+                self.unpin_ensemble,
+                Contract(api.EnsembleStatus, query=RevisionQuery),
+            ),
         ]
 
     async def list_ensembles(self, request: Request) -> Response:
@@ -140,6 +147,12 @@ class EnsembleRoutes:
         else:
             await self._change_catalog(request, protocol.DeleteEnsemble(ensemble.id, revision))
         return create_json_response(api.DeletedEnsemble(name))
+
+    async def unpin_ensemble(self, request: Request) -> Response:
+        """Let the next trainer and the next predictor pin an ensemble's plug-in again."""
+        name, revision = request.path_params["name"], await self._fetch_revision(request)
+        await self._change_catalog(request, protocol.UnpinEnsemble(name, revision))
+        return await self.get_ensemble(request)
 
     async def _fetch_revision(self, request: Request) -> int:
         """Return the precondition of `request`. Every attempt of this gateway states the same one."""
