@@ -37,9 +37,12 @@ loads no version without a pin. That one rule covers a new cluster, a new ensemb
 
 - The first report after an upgrade is trusted. Nothing that 0.7.0 stored says which files its shards were trained with.
 - An undeclared change that the probes do not reach, such as one row of an embedding, is invisible. Only a declaration names the file.
-- A plug-in that maps a file, or reads it in each call, changes while it runs. A trainer probes before it commits anything, and so publishes nothing
-  wrong. A predictor probes every 1 to 30 s, and may answer wrongly until then. Probing in each batch would multiply the cost of a prediction, and
-  stopping on a changed digest would stop every predictor that holds the right weights in memory as soon as a deployment copies the new ones.
+- A plug-in that maps a file, or reads it in each call, changes while it runs. A trainer probes before it commits anything. For an undeclared file a
+  predictor probes every 1 to 30 s, and may answer wrongly until then, because a probe in each batch would multiply the cost of a prediction.
+
+The first version treated declared files in the same way, and an independent test got 69 wrong replies in the 0.9 s after `cp new old`. A predictor now calls
+`stat` on them around each batch. Stopping on any change would stop every predictor that holds the right weights in memory as soon as a deployment copies
+the new ones. So a change triggers the probes, and the digests too if the process maps the file.
 
 ## Skipped checks
 

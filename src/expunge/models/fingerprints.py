@@ -81,17 +81,33 @@ def get_model_paths(model: Model) -> dict[str, Path]:
         raise InvalidInputError('model_files must map names to paths, as in {"base": "/models/base"}')
     paths = {str(name): Path(files[name]) for name in sorted(files)}
     for name, path in paths.items():
-        if not list_files(path):
+        if not _list_files(path):
             raise InvalidInputError(f"model_files[{name!r}] is {str(path)!r}, where there is no file")
     return paths
 
 
-def list_files(path: Path) -> list[Path]:
+def list_model_files(model: Model) -> list[Path]:
+    return [file_path for path in get_model_paths(model).values() for file_path in _list_files(path)]
+
+
+def read_file_statuses(paths: list[Path]) -> list[tuple[int, int, int] | None]:
+    """The result changes if a file is written, replaced or deleted."""
+    statuses: list[tuple[int, int, int] | None] = []
+    for path in paths:
+        try:
+            status = os.stat(path)
+            statuses.append((status.st_ino, status.st_size, status.st_ctime_ns))
+        except OSError:
+            statuses.append(None)
+    return statuses
+
+
+def _list_files(path: Path) -> list[Path]:
     """Return `path`, or the files below it. Hidden entries and bytecode are left out, since tools keep caches there."""
     if not path.is_dir():
         return [path] if path.is_file() else []
     entries = (entry for entry in path.iterdir() if not entry.name.startswith(".") and entry.name != "__pycache__")
-    return [file_path for entry in sorted(entries) for file_path in list_files(entry)]
+    return [file_path for entry in sorted(entries) for file_path in _list_files(entry)]
 
 
 def _compute_path_digest(path: Path) -> bytes:
@@ -99,7 +115,7 @@ def _compute_path_digest(path: Path) -> bytes:
     if not path.is_dir():
         with path.open("rb") as file:
             return hashlib.file_digest(file, "sha256").digest()
-    entries = (os.fsencode(item.relative_to(path)) + b"\0" + _compute_path_digest(item) for item in list_files(path))
+    entries = (os.fsencode(item.relative_to(path)) + b"\0" + _compute_path_digest(item) for item in _list_files(path))
     return hashlib.sha256(b"".join(entries)).digest()
 
 

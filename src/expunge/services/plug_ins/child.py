@@ -23,8 +23,8 @@ from expunge.models.fingerprints import (
     ModelProbe,
     compute_file_digests,
     compute_fingerprint,
-    get_model_paths,
-    list_files,
+    list_model_files,
+    read_file_statuses,
 )
 from expunge.models.registry import load_model
 from expunge.models.weights import Buffer, decode_weights
@@ -40,7 +40,7 @@ class LoadedPlugIn:
         self._specification = specification
         self._buffers = buffers
         self.model = load_model(specification)
-        self._file_statuses = self._read_file_statuses()
+        self._file_statuses = read_file_statuses(list_model_files(self.model))
         # This also warms the plug-in up, so that no job's duration includes a compilation.
         self.fingerprint = compute_fingerprint(specification, self.model, role)
         self._probe = ModelProbe(specification, self.model)
@@ -84,14 +84,10 @@ class LoadedPlugIn:
     def _has_changed(self) -> bool:
         """A plug-in may map its files, or read them in each call."""
         has_other_logits = self.fingerprint.probe_logits not in (b"", self._probe.compute_logits())
-        if has_other_logits or (statuses := self._read_file_statuses()) == self._file_statuses:
+        if has_other_logits or (statuses := read_file_statuses(list_model_files(self.model))) == self._file_statuses:
             return has_other_logits
         self._file_statuses = statuses
         return compute_file_digests(self.model) != self.fingerprint.file_digests
-
-    def _read_file_statuses(self) -> list[tuple[int, int]]:
-        statuses = (file.stat() for path in get_model_paths(self.model).values() for file in list_files(path))
-        return [(status.st_ino, status.st_ctime_ns) for status in statuses]
 
 
 def _describe_failure(error: BaseException) -> Failure:

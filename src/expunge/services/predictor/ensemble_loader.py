@@ -213,7 +213,7 @@ class EnsembleLoader:
         while True:
             await asyncio.sleep(MONITOR_INTERVAL_SECONDS)
             await monitor.repeat_probe()
-            self._set_model_error(monitor.probe_error or await monitor.wait_for_pin(lambda: self._definition))
+            self._set_model_error(monitor.get_change_error() or await monitor.wait_for_pin(lambda: self._definition))
 
     def _set_model_error(self, model_error: str | None) -> None:
         if model_error != self.model_error:
