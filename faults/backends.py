@@ -13,7 +13,7 @@ import obstore
 import psutil
 
 from expunge.cluster.ports import reserve_ports
-from expunge.cluster.process_group import ProcessGroup
+from expunge.services.process_group import ProcessGroup
 from faults.disk_search import DiskSearcher, list_files
 from faults.history import DiskSearch
 from tests.support.garage import run_garage

@@ -21,12 +21,12 @@ import psutil
 
 from expunge.cluster.credentials import generate_secrets, write_secrets
 from expunge.cluster.ports import is_listening, reserve_ports
-from expunge.cluster.process_group import ProcessGroup
 from expunge.config import PORTS_PER_NODE, NodeConfig, Service, load_config
 from expunge.control.nodes.membership import MemberRecord
 from expunge.control.quorum.grantor import RenewLease
 from expunge.errors import ExpungeError
 from expunge.protocol import GetErasures
+from expunge.services.process_group import ProcessGroup
 from expunge.storage.ledger.protocol import ReadItems
 from expunge.storage.quorum_view import QUORUM_FILE_NAME, read_quorum_file
 from expunge.transport.rpc import RpcPool

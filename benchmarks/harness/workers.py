@@ -10,8 +10,8 @@ from pathlib import Path
 
 from benchmarks.harness.clusters import Endpoints
 from benchmarks.harness.profiles import Profile
-from expunge.cluster.process_group import ProcessGroup
 from expunge.planning.workers import READ_DEADLINE_SHARE
+from expunge.services.process_group import ProcessGroup
 
 AUTOSCALER_PATH = Path(__file__).resolve().parents[2] / "examples" / "autoscale_workers.py"
 MACHINE_COUNT = 3

@@ -11,7 +11,7 @@ import pytest
 
 from expunge.cluster.fork_server import Launch, Preload
 from expunge.cluster.launcher import Launcher
-from expunge.cluster.process_group import ProcessGroup
+from expunge.services.process_group import ProcessGroup
 from faults.cluster import get_process_label
 from tests.support.disks import is_running
 from tests.support.waiting import wait_until, wait_until_async

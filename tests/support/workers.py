@@ -9,8 +9,8 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-from expunge.cluster.process_group import ProcessGroup
 from expunge.cluster.temporary import EXPUNGE_COMMAND
+from expunge.services.process_group import ProcessGroup
 
 
 class WorkerProcess(subprocess.Popen):

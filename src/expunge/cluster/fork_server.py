@@ -4,8 +4,8 @@ It starts no thread and loads no plug-in, neither of which survives a fork. It n
 reads its own `Launch` and settings. See journal/decisions/fork-server.md.
 
 Standard input is a Unix socket. A request is one byte with descriptors: the status socket, the child's standard input,
-the child's output, and one for each of `Launch.descriptor_variables`. The status socket receives the child's pid, and
-later its exit status, as one line each. The server exits when standard input closes.
+and the child's output. The status socket receives the child's pid, and later
+its exit status, as one line each. The server exits when standard input closes.
 """
 
 import gc
@@ -25,7 +25,7 @@ from setproctitle import setproctitle
 
 from expunge.config import TrainingSpecification
 
-MAX_DESCRIPTOR_COUNT = 8
+REQUEST_DESCRIPTOR_COUNT = 3
 
 
 class Preload(msgspec.Struct, frozen=True):
@@ -44,8 +44,6 @@ class Launch(msgspec.Struct, frozen=True):
     # `ps` shows "expunge LABEL".
     label: str
     group_id: int
-    # The environment variables that receive the numbers of the request's further descriptors.
-    descriptor_variables: tuple[str, ...] = ()
 
 
 def set_process_label(label: str) -> None:
@@ -67,7 +65,7 @@ def _load_modules(preload: Preload) -> None:
             importlib.import_module("expunge.training.compilation").compile_kernels(preload.specification)
 
 
-def _run_child(input_descriptor: int, output_descriptor: int, *descriptors: int) -> NoReturn:
+def _run_child(input_descriptor: int, output_descriptor: int) -> NoReturn:
     try:
         for source, target in ((input_descriptor, 0), (output_descriptor, 1), (output_descriptor, 2)):
             os.dup2(source, target)
@@ -76,7 +74,6 @@ def _run_child(input_descriptor: int, output_descriptor: int, *descriptors: int)
         launch = msgspec.json.decode(sys.stdin.buffer.readline(), type=Launch)
         os.setpgid(0, launch.group_id)
         set_process_label(launch.label)
-        os.environ.update(zip(launch.descriptor_variables, map(str, descriptors), strict=True))
         # A plug-in may have been installed since the server listed the directories of `sys.path`.
         importlib.invalidate_caches()
         pkgutil.resolve_name(launch.entry_point)()
@@ -109,7 +106,7 @@ def _serve_requests() -> None:
             os.close(status_descriptors.pop(result[0]))
         if requests.fileno() not in readable:
             continue
-        data, descriptors, _, _ = socket.recv_fds(requests, 1, MAX_DESCRIPTOR_COUNT)
+        data, descriptors, _, _ = socket.recv_fds(requests, 1, REQUEST_DESCRIPTOR_COUNT)
         if not data:
             return
         status_descriptor, *child_descriptors = descriptors

@@ -9,7 +9,6 @@ import signal
 import socket
 import subprocess
 import sys
-from collections.abc import Sequence
 from contextlib import ExitStack, suppress
 from typing import Self
 
@@ -17,7 +16,7 @@ import msgspec
 import psutil
 
 from expunge.cluster.fork_server import Launch, Preload
-from expunge.cluster.process_group import ProcessGroup
+from expunge.services.process_group import ProcessGroup
 
 POLL_SECONDS = 0.5
 # Parallelism comes from processes. Thread pools would oversubscribe the cores, and can change a plug-in's weights.
@@ -90,9 +89,7 @@ class Launcher:
             self._server.wait()
             self._server = None
 
-    async def start_process(
-        self, launch: Launch, input_line: bytes, output_descriptor: int, descriptors: Sequence[int] = ()
-    ) -> ForkedProcess:
+    async def start_process(self, launch: Launch, input_line: bytes, output_descriptor: int) -> ForkedProcess:
         """Run `launch` with `input_line` on its standard input, which stays open until it exits, or raise OSError."""
         if self._server is None or self._server.poll() is not None:
             self._start_server()
@@ -100,7 +97,7 @@ class Launcher:
             with ExitStack() as remote_ends:
                 status, _, remote_status = await _open_channel(writers, remote_ends)
                 channel, channel_writer, remote_channel = await _open_channel(writers, remote_ends)
-                request = [remote_status, remote_channel, output_descriptor, *descriptors]
+                request = [remote_status, remote_channel, output_descriptor]
                 socket.send_fds(self._requests, [b"\n"], request)
             if not (pid_line := await self._read_pid_line(status)):
                 raise ChildProcessError(f"the fork server ended before it started {launch.label}")

@@ -12,9 +12,9 @@ import msgspec
 
 from expunge.cluster.fork_server import Launch, Preload
 from expunge.cluster.launcher import Launcher
-from expunge.cluster.process_group import ProcessGroup
 from expunge.config import TrainingSpecification
 from expunge.errors import ExpungeError, InvalidInputError
+from expunge.services.process_group import ProcessGroup
 
 
 class PreparedModel(msgspec.Struct, frozen=True):

@@ -22,7 +22,6 @@ from expunge.cluster.files import write_private_file
 from expunge.cluster.identity import check_archive_claim, check_directory_identity, inherit_id_rules
 from expunge.cluster.launcher import Launcher
 from expunge.cluster.model_requirement import check_promoted_model, prepare_deployment
-from expunge.cluster.process_group import ProcessGroup
 from expunge.cluster.processes import SupervisedProcess, SupervisedRole, create_launcher
 from expunge.cluster.quorum_synchronizer import QuorumSynchronizer
 from expunge.cluster.sqlite_lock import watch_write_lock
@@ -31,6 +30,7 @@ from expunge.cluster.validation import check_machine
 from expunge.config import NodeConfig, ProcessSettings, Role
 from expunge.errors import ExpungeError
 from expunge.services.peer_storage import check_peer_archive, check_peer_object_store
+from expunge.services.process_group import ProcessGroup
 
 if TYPE_CHECKING:
     from expunge.cluster.etcd.member import ManagedEtcd

@@ -13,9 +13,9 @@ from expunge.client.description import DESCRIPTION_FILE_NAME, ClusterDescription
 from expunge.cluster.archive_location import TEMPORARY_ARCHIVE_NAME
 from expunge.cluster.files import create_private_directory, open_private, write_private_file
 from expunge.cluster.ports import reserve_ports
-from expunge.cluster.process_group import ProcessGroup
 from expunge.config import Role
 from expunge.errors import ExpungeError
+from expunge.services.process_group import ProcessGroup
 
 if TYPE_CHECKING:
     from expunge import Client
