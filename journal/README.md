@@ -223,6 +223,7 @@ before the split into subpackages.
 - [The last voter keeps voting after a failed audit](bugs/audit-failed-last-voter.md)
 - [A shard that has failed its audit keeps voting at the floor](bugs/audit-failed-shard-keeps-voting.md)
 - [The checkpoints in a backup can identify a purged user](bugs/backup-checkpoints-identify-purged-user.md)
+- [A backup failed if an ensemble was deleted while it ran](bugs/backup-fails-during-a-deletion.md)
 - [The segments in a backup can identify a purged user](bugs/backup-delta-segments-identify-purged-user.md)
 - [A backup soon after a restore lacks acknowledged records](bugs/backup-during-copy-jobs.md)
 - [A backup fails if a plug-in's `create_state` raises in the gateway](bugs/backup-fails-if-create-state-raises.md)

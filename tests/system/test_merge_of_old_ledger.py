@@ -15,7 +15,7 @@ def restore_on_new_machines(nodes, *extra_flags):
     """Restore the directory `backup` on d, e and x, which keep running with `--restore`."""
     nodes.client_name = "d"
     nodes.start_nodes("dex", "dex", "--restore")
-    flags = ["--backup", nodes.directory / "backup", "--allow-lost-ledger", *extra_flags]
+    flags = ["--backup", nodes.directory / "backup", "--replace", "--allow-lost-ledger", *extra_flags]
     run_expunge("restore", "--config", nodes.directory / "d.toml", *flags).check_returncode()
 
 
@@ -40,7 +40,7 @@ def test_merge_applies_the_erasures_of_an_old_member(tmp_path, is_archive_lost):
         nodes.stop_nodes("dex")
         nodes.launch_nodes("a", "dexa", "--restore")
         nodes.start_nodes("dex", "dexa", "--restore")
-        wait_until(lambda: "is waiting" in nodes.read_log("a"))
+        wait_until(lambda: "members are d, e, x" in nodes.read_log("a"))
         run_expunge("restore", "--config", tmp_path / "d.toml", "--from-disks").check_returncode()
         nodes.stop_nodes("dexa")
         nodes.start_nodes("dexa", "dexa")

@@ -15,14 +15,21 @@ from typing import BinaryIO, TypeVar
 import msgspec
 from msgspec.structs import replace
 
-from expunge.catalog import MAX_SHARD_COUNT, Catalog, create_default_catalog, get_local_index
+from expunge.catalog import MAX_SHARD_COUNT, Catalog, create_default_catalog, get_ensemble_id, get_local_index
 from expunge.client.sync_client import Client
 from expunge.cluster.backup.ledger_copy import LedgerCut
 from expunge.cluster.files import create_private_directory, open_private, read_versioned_json, write_private_file
 from expunge.config import TrainingSpecification
 from expunge.data.kernels.parallel import map_in_threads
 from expunge.data.objects.shard_manifest import ShardManifest
-from expunge.errors import EnsembleBusyError, ExpungeError, InvalidInputError, OverloadedError, UnavailableError
+from expunge.errors import (
+    EnsembleBusyError,
+    ExpungeError,
+    InvalidInputError,
+    NotFoundError,
+    OverloadedError,
+    UnavailableError,
+)
 from expunge.format_versions import BACKUP_FORMAT
 from expunge.formats import ShardCopy
 from expunge.storage.backup_files import ArchiveReader, LedgerCopy
@@ -122,24 +129,36 @@ def _download_archives(client: Client, directory: Path, report_progress: Callabl
         for index in range(ensemble.total_shards)
     } or dict.fromkeys(range(status.total_shards))
 
-    def download_shard(index: int) -> ArchiveReader[ShardCopy]:
+    def download_shard(index: int) -> ArchiveReader[ShardCopy] | None:
         download = functools.partial(
             client.download_backup_archive, get_local_index(index), ensemble=ensemble_names[index]
         )
-        return _download_archive(download, directory / get_shard_file_name(index), ShardCopy)
+        try:
+            return _download_archive(download, directory / get_shard_file_name(index), ShardCopy)
+        except NotFoundError:
+            return None  # Its ensemble was deleted.
 
-    digests, record_count, model_count, size_bytes = {}, 0, 0, 0
+    shards: dict[int, ArchiveReader[ShardCopy] | None] = {}
     for index, shard in zip(ensemble_names, map_in_threads(download_shard, ensemble_names), strict=True):
-        digests[get_shard_file_name(index)] = shard.digest.hex()
-        if ensemble_names[index] in (None, status.ensemble):
-            record_count += shard.contents.record_count
-        model_count += shard.contents.model is not None
-        size_bytes += shard.size
-        report_progress(len(digests), len(ensemble_names))
+        shards[index] = shard
+        report_progress(len(shards), len(ensemble_names))
     # The ledger comes last, so that it has every erasure that a shard has applied.
     ledger = _download_archive(
         lambda file: client.download_backup_archive(None, file), directory / LEDGER_FILE_NAME, LedgerCopy
     )
+    catalog = _get_catalog(ledger.contents)
+    digests, record_count, model_count, size_bytes = {}, 0, 0, 0
+    for index, shard in shards.items():
+        if catalog.find_ensemble(get_ensemble_id(index)) is None:
+            (directory / get_shard_file_name(index)).unlink()
+            continue
+        if shard is None:
+            raise UnavailableError(f"shard {get_local_index(index)} of {ensemble_names[index]} was not found")
+        digests[get_shard_file_name(index)] = shard.digest.hex()
+        if get_ensemble_id(index) == catalog.promoted_id:
+            record_count += shard.contents.record_count
+        model_count += shard.contents.model is not None
+        size_bytes += shard.size
     identity = ledger.contents.identity
     return BackupSummary(
         BACKUP_FORMAT.version,
@@ -152,6 +171,10 @@ def _download_archives(client: Client, directory: Path, report_progress: Callabl
         size_bytes + ledger.size,
         digests | {LEDGER_FILE_NAME: ledger.digest.hex()},
     )
+
+
+def _get_catalog(ledger: LedgerCopy) -> Catalog:
+    return ledger.catalog or create_default_catalog(ledger.identity.specification)
 
 
 def _download_archive(
@@ -206,7 +229,7 @@ class Backup:
 
     def _create_catalog(self) -> Catalog:
         """The catalog is that of the backup's end. An ensemble that was built only by then has no archives."""
-        catalog = self.ledger.catalog or create_default_catalog(self.ledger.identity.specification)
+        catalog = _get_catalog(self.ledger)
         ensembles = tuple(
             item
             if get_shard_file_name(item.shard_indexes[0]) in self.summary.digests
