@@ -176,6 +176,9 @@ before the split into subpackages.
 
 - [An outage of the ledger archive delays acknowledgments past the deadline](bugs/archive-outage-delays-acknowledgment.md)
 - [After a loss of checkpoints, a backup can identify a purged user](bugs/backup-lost-checkpoints-identify-purged-user.md)
+- [The search for damaged spellings of an erased id is partial](bugs/ids-damaged-spelling-search-is-partial.md)
+- [A data file that was copied out of a Delta table imports with its deleted rows](bugs/import-copied-delta-file.md)
+- [A single rounded id string in a request is accepted](bugs/ingest-accepts-few-rounded-ids.md)
 - [Behind nginx, an ingest can get 502 while a node is down and no controller leads](bugs/nginx-ingest-gets-502-without-leader.md)
 - [Behind nginx, an ingest without two stores reports a timeout of the gateways](bugs/nginx-ingest-hides-store-loss.md)
 - [Predictions stop if grantors restart while no leader can commit](bugs/serving-restarted-grantors.md)
@@ -231,6 +234,7 @@ before the split into subpackages.
 - [A backup identifies purged users without the secrets](bugs/backup-identifies-purged-users.md)
 - [A backup succeeds without the unread records](bugs/backup-omits-unread-records.md)
 - [A restore needs the plug-in of a deleted ensemble](bugs/backup-restore-needs-deleted-plug-in.md)
+- [After a loss of checkpoints, a backup can identify a purged user](bugs/backup-lost-checkpoints-identify-purged-user.md)
 - [The recall check of a wave fails on a busy machine](bugs/benchmark-recall-reference-has-later-records.md)
 - [A copy of a 0.1.0 directory on other ports swept the stopped original's bucket](bugs/bucket-copy-of-a-stopped-released-cluster.md)
 - [A copy of a 0.1.0 directory on the same ports takes the original's bucket prefix](bugs/bucket-released-copy-on-same-ports.md)

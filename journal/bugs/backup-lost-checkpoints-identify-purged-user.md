@@ -3,7 +3,7 @@
 If a store's crash loses checkpoints but no models, only the shards that were retrained since have them in a backup. In a backup of several
 ensembles, taken after a single purge and no ingest, those shards can identify the user among candidate ids.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -21,7 +21,9 @@ Fast checkpoints stay in one store's memory for 20 s. A shard whose model surviv
 
 ## Fix
 
-One attempt failed. A prototype made the copy train the slices whose checkpoints are missing, and a shard that had lost all 12 got them
+[A backup has no checkpoints](../decisions/backups-without-checkpoints.md).
+
+An earlier attempt failed. A prototype made the copy train the slices whose checkpoints are missing, and a shard that had lost all 12 got them
 back. But the gateway then runs `train_slice`, and one untrained record on which a plug-in raises made the copy fail. The training
 can also outlast the pin of 60 s, and it reads the rewritten segments, which the gateway has already sent.
 
@@ -30,8 +32,8 @@ A background retrain after a store's start would only shorten the exposure.
 
 ## Cost
 
-None.
+After a restore onto empty disks, each shard's first job trains every slice.
 
 ## Tests
 
-- `tests/cluster/test_backup_lost_checkpoint_privacy.py` (expected to fail)
+- `tests/cluster/test_backup_lost_checkpoint_privacy.py`

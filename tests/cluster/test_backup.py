@@ -11,12 +11,9 @@ from msgspec.structs import replace
 from expunge.cluster.backup.directory import Backup, create_backup
 from expunge.errors import InvalidInputError
 from expunge.formats import ClusterIdentity, ErasureDetails, ErasureStatus, LedgerHead
-from expunge.models.registry import load_model
 from expunge.storage.backup_files import ArchiveWriter, LedgerCopy
 from expunge.storage.ledger.protocol import create_item
 from expunge.storage.objects.interface import compute_digest
-from expunge.training.checkpoint_packs import read_checkpoints
-from expunge.training.manifests import decode_manifest, encode_manifest
 from expunge.training.shard_copy import ShardCopier
 from tests.support.in_memory_shard import ONE_SHARD, InMemoryShard, create_ledger_entry, create_record
 
@@ -60,7 +57,7 @@ class FakeGateway:
             contents = LedgerCopy(self.identity, "backup/marker", unfinished)
         else:
             shard = self.shard
-            copier = ShardCopier(ONE_SHARD, load_model(ONE_SHARD), shard.tombstones, shard.objects, writer, PIN_ID)
+            copier = ShardCopier(ONE_SHARD, "", shard.tombstones, shard.objects, writer, PIN_ID, hides_last_job=True)
             contents = copier.copy_shard(replace(shard.create_snapshot(), ledger_head=self.heads[1]))
         file.write(writer.encode_ending(contents))
 
@@ -104,20 +101,6 @@ def test_backup_fails_if_a_downloaded_part_is_corrupt(tmp_path):
     with pytest.raises(InvalidInputError, match="offset 0"):
         gateway.create_backup(tmp_path)
     assert (list(tmp_path.iterdir()), gateway.completion_count) == ([], 0)
-
-
-def test_backup_holds_packed_checkpoints_on_both_sides_of_a_durable_one(tmp_path):
-    gateway = FakeGateway()
-    shard, manifest = gateway.shard, gateway.shard.read_manifest()
-    expected = [bytes(data) for _, data in read_checkpoints(shard.objects, manifest.checkpoints)]
-    reference = shard.objects.put("shard-0/99-checkpoint-0", expected[1])
-    manifest.checkpoints[1] = replace(manifest.checkpoints[1], reference=reference, pack_range=None)
-    shard.manifest = shard.objects.put("shard-0/99-manifest", encode_manifest(manifest))
-    gateway.create_backup(tmp_path)
-    with Backup(tmp_path).open_shard(0) as archive:
-        entries = decode_manifest(archive.start_get(archive.contents.manifest).result(), "manifest").checkpoints
-        assert [entry.is_durable for entry in entries] == [False, True, False]
-        assert [bytes(data) for _, data in read_checkpoints(archive, entries)] == expected
 
 
 def test_interrupted_backup_leaves_no_records(tmp_path):

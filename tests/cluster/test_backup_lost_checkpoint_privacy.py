@@ -2,8 +2,6 @@
 
 import signal
 
-import pytest
-
 from expunge.cluster.backup.directory import Backup
 from tests.cluster.test_backup_privacy import read_shard_manifest
 from tests.support.in_memory_shard import create_record
@@ -12,11 +10,7 @@ from tests.support.system import create_config
 from tests.support.waiting import WAIT_SECONDS
 
 
-@pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="journal/bugs/backup-lost-checkpoints-identify-purged-user.md"
-)
 def test_checkpoint_counts_in_a_backup_do_not_identify_the_shard_of_a_purged_user(start_cluster, tmp_path):
-    """Not strict: the kill must precede the end of the store's write delay."""
     cluster = start_cluster(create_config(extra='[model]\nname = "network"\n'), node_count=1)
     with cluster.create_client() as client:
         client.ingest([create_record(f"u{index}", offset) for index in range(40) for offset in range(12)])

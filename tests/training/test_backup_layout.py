@@ -5,7 +5,7 @@ import random
 import pytest
 
 from expunge.config import ModelConfig, TrainingSpecification
-from expunge.models.registry import BUILT_IN_MODELS, load_model
+from expunge.models.registry import BUILT_IN_MODELS
 from expunge.training import segment_writer
 from expunge.training.checkpoints import CheckpointChain
 from expunge.training.shard_copy import ShardCopier
@@ -23,7 +23,7 @@ def copy_for_backup(shard):
     destination = InMemoryObjects()
     copier = ShardCopier(
         shard.specification,
-        load_model(shard.specification),
+        "",
         shard.tombstones,
         shard.objects,
         destination,
@@ -37,7 +37,7 @@ def copy_for_backup(shard):
         (item.base.reference.key, item.base.slice_indexes, item.base.row_count, item.delta, item.start_hash_word)
         for item in manifest.partitions
     ]
-    return partitions, manifest.slices, [(entry.chain_key, entry.is_full) for entry in manifest.checkpoints]
+    return partitions, manifest.slices, manifest.checkpoints
 
 
 @pytest.mark.parametrize("seed", range(6))
@@ -85,44 +85,19 @@ def train_with_durable_positions(monkeypatch, specification, durable_positions):
 
 
 @pytest.mark.parametrize("model_name", BUILT_IN_MODELS)
-def test_checkpoints_do_not_show_the_progress_commits_of_a_retrain(monkeypatch, model_name):
+def test_copy_shows_neither_the_progress_commits_of_a_retrain_nor_lost_checkpoints(monkeypatch, model_name):
     specification = TrainingSpecification(ONE_SHARD.ensemble, ModelConfig(model_name))
-    retrained, untouched = (train_with_durable_positions(monkeypatch, specification, item) for item in ((0, 4, 9), ()))
-    assert copy_for_backup(retrained) == copy_for_backup(untouched)
-    assert retrained.objects.data == untouched.objects.data
-    for offset in reversed(range(12)):
-        retrained.erase(**{f"e{offset}": [f"u{offset}-0"]})
+    retrained, untouched, crashed = (
+        train_with_durable_positions(monkeypatch, specification, positions) for positions in ((0, 4, 9), (), ())
+    )
+    for entry in crashed.read_manifest().checkpoints:
+        crashed.objects.data.pop(entry.reference.key, None)
+    assert copy_for_backup(retrained) == copy_for_backup(untouched) == copy_for_backup(crashed)
+    assert retrained.objects.data == untouched.objects.data == crashed.objects.data
+    assert retrained.model.weights_digest == compute_expected_digest(RECORDS, specification)
+    # Only the first job after a restore trains every slice.
+    for erased_count, expected_slice_count in ((1, 12), (2, 1)):
+        retrained.erase(**{f"e{erased_count}": [RECORDS[-erased_count]["user_id"]]})
         report = retrained.train()
-        remaining = [item for item in RECORDS if item["user_id"] not in {f"u{later}-0" for later in range(offset, 12)}]
-        assert report.trained_slice_count == 12 - offset
-        assert report.model.weights_digest == compute_expected_digest(remaining, specification)
-
-
-def test_checkpoints_of_slow_slices_stay_durable(monkeypatch):
-    shard = train_with_durable_positions(monkeypatch, ONE_SHARD, range(11))
-    copy_for_backup(shard)
-    assert [entry.is_durable for entry in shard.read_manifest().checkpoints] == [True] * 12
-
-
-def test_copy_omits_the_deltas_that_follow_an_unreadable_checkpoint(monkeypatch):
-    shard = train_with_durable_positions(monkeypatch, ONE_SHARD, (4, 9))
-    entries = shard.read_manifest().checkpoints
-    del shard.objects.data[entries[4].reference.key]
-    *_, checkpoints = copy_for_backup(shard)
-    assert checkpoints == [(entries[position].chain_key, position == 9) for position in (0, 1, 2, 3, 9, 10, 11)]
-    shard.erase(last=[RECORDS[-1]["user_id"]])
-    report = shard.train()
-    assert (report.trained_slice_count, report.model.weights_digest) == (1, compute_expected_digest(RECORDS[:-1]))
-
-
-def test_copy_keeps_the_records_and_the_model_if_create_state_raises(monkeypatch):
-    def raise_error(model):
-        raise RuntimeError("this machine has no accelerator")
-
-    shard = train_with_durable_positions(monkeypatch, ONE_SHARD, (4, 9))
-    with monkeypatch.context() as patch:
-        patch.setattr(type(load_model(ONE_SHARD)), "create_state", raise_error)
-        *_, checkpoints = copy_for_backup(shard)
-    assert (checkpoints, shard.model.weights_digest) == ([], compute_expected_digest(RECORDS))
-    shard.erase(last=[RECORDS[-1]["user_id"]])
-    assert shard.train().model.weights_digest == compute_expected_digest(RECORDS[:-1])
+        assert report.trained_slice_count == expected_slice_count
+        assert report.model.weights_digest == compute_expected_digest(RECORDS[:-erased_count], specification)

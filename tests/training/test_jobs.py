@@ -120,7 +120,7 @@ def test_copy_of_a_shard_includes_its_delta_segment(shard, records) -> None:
     shard.ingest([create_record("new", 5)])
     shard.train()
     destination = InMemoryObjects()
-    copier = ShardCopier(ONE_SHARD, load_model(ONE_SHARD), shard.tombstones, shard.objects, destination, 99)
+    copier = ShardCopier(ONE_SHARD, load_model(ONE_SHARD).version, shard.tombstones, shard.objects, destination, 99)
     shard.manifest, shard.objects = copier.copy_shard(shard.create_snapshot()).manifest, destination
     shard.erase(erasure=["s5-u9"])
     assert shard.train().model.weights_digest == compute_expected_digest([*records[:-2], create_record("new", 5)])

@@ -52,13 +52,15 @@ def create_catalog(ensemble_id):
 
 def create_backup(shard, **changes):
     objects = InMemoryObjects()
-    copier = ShardCopier(ONE_SHARD, load_model(ONE_SHARD), shard.tombstones, shard.objects, objects, 10_000)
+    copier = ShardCopier(ONE_SHARD, load_model(ONE_SHARD).version, shard.tombstones, shard.objects, objects, 10_000)
     return BackupShard(objects, copier.copy_shard(replace(shard.create_snapshot(), **changes)))
 
 
 def create_restorer(shard):
     head = LedgerHead(shard.tombstones.sequence)
-    return ShardRestorer(ONE_SHARD, load_model(ONE_SHARD), shard.tombstones, head, 0, FIRST_NUMBER, shard.cutoff_day)
+    return ShardRestorer(
+        ONE_SHARD, load_model(ONE_SHARD).version, shard.tombstones, head, 0, FIRST_NUMBER, shard.cutoff_day
+    )
 
 
 def restore_shard(shard, backup=None, partial_tables=()):

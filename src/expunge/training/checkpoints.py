@@ -5,19 +5,13 @@ determines the training state, so a checkpoint is valid for any chain that conta
 Checkpoints are recomputable: one that cannot be read or written costs time only.
 """
 
-import logging
-
 from blake3 import blake3
 
 from expunge.data.objects.shard_manifest import CheckpointEntry, ShardManifest
-from expunge.models.base import Model
 from expunge.models.registry import compute_specification_digest
 from expunge.training.checkpoint_packs import CheckpointWriter, read_checkpoints
 from expunge.training.context import JobContext
-from expunge.training.state_delta import DeltaEncoder, copy_state
-from expunge.training.training_state import LocalTrainingState, TrainingState
-
-logger = logging.getLogger(__name__)
+from expunge.training.training_state import TrainingState
 
 # A full checkpoint bounds the deltas that one load reads: their size relative to the state, and their number.
 # The bound is lower before the last slice, where new records and new accounts make most jobs start.
@@ -63,8 +57,7 @@ class CheckpointChain:
     def copy_checkpoints(self) -> None:
         """Replace the valid checkpoints with copies."""
         entries, self._entries = self._list_entries(), {}
-        # An archive is written in one pass, so no separate object may interrupt a pack.
-        self._writer.copy_checkpoints(sorted(entries, key=lambda entry: not entry.is_durable))
+        self._writer.copy_checkpoints(entries)
 
     def append_checkpoint(self, state: TrainingState, *, is_durable: bool) -> None:
         """Write `state` as the checkpoint after the next slice.
@@ -115,34 +108,3 @@ class CheckpointChain:
                 return entries[:loaded_count]
             state.apply_checkpoint(data, entry.is_full)
         return entries
-
-    def copy_canonical_checkpoints(self, model: Model) -> None:
-        """Copy the checkpoints in an encoding that depends on their states, and not on the jobs that wrote them."""
-        entries, self._entries = self._list_entries(), {}
-        if not entries:
-            return
-        # Slow slices make most checkpoints durable. The progress commits of a long retrain make only a few so.
-        is_durable = 2 * sum(entry.is_durable for entry in entries) > len(entries)
-        positions = {key: position for position, key in enumerate(self._keys)}
-        state = _DecodedState(self._context.specification, model, "")
-        try:
-            state.start_checkpoints()
-        except Exception as error:  # A plug-in may raise anything.
-            logger.warning("continuing without %d checkpoints: create_state raised %r", len(entries), error)
-            return
-        for entry, data in read_checkpoints(self._context.objects, entries):
-            follows_gap = positions[entry.chain_key] != self.position
-            if data is None or (follows_gap and not entry.is_full):
-                continue
-            if follows_gap:  # That many deltas force a full checkpoint.
-                self.position, self._delta_sizes = positions[entry.chain_key], [0] * _MAX_DELTA_COUNT
-            state.apply_checkpoint(data, entry.is_full)
-            self.append_checkpoint(state, is_durable=is_durable)
-
-
-class _DecodedState(LocalTrainingState):
-    def start_checkpoints(self) -> int:
-        """No model marks the changed rows of a decoded state, so the encoder compares every array."""
-        self._arrays = copy_state(self._get_arrays())
-        self._encoder = DeltaEncoder(self._arrays)
-        return self._encoder.state_bytes

@@ -2,7 +2,7 @@
 
 Erased records are removed in memory. A checkpoint is copied only if its key is in the chain of the remaining records
 (I2), and the model only if no later tombstone names the shard or one of its users (I3), and none of its records
-has expired or been superseded. A shard that has failed its audit gets neither.
+has expired or been superseded. A shard that has failed its audit gets neither, and a backup gets no checkpoint.
 """
 
 import logging
@@ -13,11 +13,10 @@ from typing import Protocol
 from msgspec.structs import replace
 
 from expunge.config import TrainingSpecification
-from expunge.data.objects.shard_manifest import Segment, ShardManifest
+from expunge.data.objects.shard_manifest import CheckpointEntry, Segment, ShardManifest
 from expunge.data.tombstones.index import TombstoneIndex
 from expunge.errors import ObjectUnavailableError
 from expunge.formats import ByteRange, ModelReference, ObjectReference, ShardCopy, parse_object_key
-from expunge.models.base import Model
 from expunge.protocol import Job, ShardSnapshot
 from expunge.training.checkpoint_packs import CheckpointWriter
 from expunge.training.checkpoints import CheckpointChain
@@ -48,14 +47,15 @@ class ShardCopier(ObjectAccess):
     """Reads from `source` and writes to `destination`. No source object has `attempt_id`."""
 
     specification: TrainingSpecification
-    model: Model
+    # The version in the keys of the checkpoints. It is unused with `hides_last_job`.
+    model_version: str
     tombstones: TombstoneIndex
     source: ObjectSource
     destination: ObjectDestination
     attempt_id: int
     # A backup is read without the secrets. If it showed which shards, of several layouts, had their last job at the
     # same sequence or batch, their indexes would identify the user whose erasure caused those jobs. So would the
-    # layout of the segments and the checkpoints, which a purge changes.
+    # layout of the segments, which a purge changes. So would the checkpoints that exist, so none is copied.
     hides_last_job: bool = False
 
     def start_get(self, reference: ObjectReference) -> Future[Data]:
@@ -106,11 +106,7 @@ class ShardCopier(ObjectAccess):
             model = replace(model, reference=writes.add_object("model", model_data))
 
         slices, new_manifest = update.manifest.slices, self._copy_records(writes, update.manifest)
-        chain = CheckpointChain(context, update.manifest, CheckpointWriter(context), self.model.version)
-        if self.hides_last_job:
-            chain.copy_canonical_checkpoints(self.model)
-        else:
-            chain.copy_checkpoints()
+        checkpoints = [] if self.hides_last_job else self._copy_checkpoints(context, update.manifest)
         results = self.tombstones.create_results(
             snapshot.shard_index, manifest.erasure_sequence, snapshot.erasure_sequence, update.matches, b""
         )
@@ -121,7 +117,7 @@ class ShardCopier(ObjectAccess):
             if model:
                 batch_number = snapshot.batch_number if model.record_count == record_count else model.batch_number
                 model = replace(model, erasure_sequence=trained_sequence, batch_number=batch_number)
-        new_manifest = replace(new_manifest, erasure_sequence=trained_sequence, checkpoints=chain.wait_for_entries())
+        new_manifest = replace(new_manifest, erasure_sequence=trained_sequence, checkpoints=checkpoints)
         return ShardCopy(
             snapshot.shard_index,
             manifest=writes.write_manifest("manifest", new_manifest),
@@ -135,6 +131,11 @@ class ShardCopier(ObjectAccess):
             has_markers=bool(new_manifest.marker_runs),
             has_failed_audit=snapshot.has_failed_audit,
         )
+
+    def _copy_checkpoints(self, context: JobContext, manifest: ShardManifest) -> list[CheckpointEntry]:
+        chain = CheckpointChain(context, manifest, CheckpointWriter(context), self.model_version)
+        chain.copy_checkpoints()
+        return chain.wait_for_entries()
 
     def _read_model(self, model: ModelReference | None) -> Data | None:
         try:

@@ -25,7 +25,6 @@ from expunge.data.objects.shard_manifest import ShardManifest
 from expunge.data.records.schema import concatenate_records, select_record_columns
 from expunge.data.tombstones.index import TombstoneIndex, compute_user_hashes
 from expunge.formats import Batch, BatchObject, ByteRange, LedgerHead, ObjectReference, ShardCopy, get_shard_group
-from expunge.models.base import Model
 from expunge.protocol import Job, ShardSnapshot
 from expunge.training.batch_reader import BatchIndexCache, read_batch_markers, read_batch_records
 from expunge.training.context import JobContext
@@ -97,7 +96,7 @@ class ShardRestorer:
     """Any thread may call `restore_shard`. It holds the shard's records from the disks in memory."""
 
     specification: TrainingSpecification
-    model: Model
+    model_version: str
     # Holds the entries through `ledger_head`.
     tombstones: TombstoneIndex
     ledger_head: LedgerHead
@@ -115,7 +114,9 @@ class ShardRestorer:
         self, shard_index: int, backup: BackupShard | None, disks: DiskShard | None, destination: ObjectDestination
     ) -> RestoredShard:
         source = _CombinedSource()
-        copier = ShardCopier(self.specification, self.model, self.tombstones, source, destination, self.first_number)
+        copier = ShardCopier(
+            self.specification, self.model_version, self.tombstones, source, destination, self.first_number
+        )
         snapshot = self._create_snapshot(shard_index, backup.copy if backup else None)
         if backup:
             source.sources[backup.copy.manifest] = backup.objects
@@ -176,7 +177,7 @@ class ShardRestorer:
         """Write the restored `copy` again, with its records of `batches`."""
         snapshot = self._create_snapshot(copy.shard_index, copy)
         snapshot = replace(snapshot, batches=[Batch(self.first_number, batch) for batch in batches])
-        copier = ShardCopier(self.specification, self.model, self.tombstones, objects, objects, attempt_id)
+        copier = ShardCopier(self.specification, self.model_version, self.tombstones, objects, objects, attempt_id)
         # The first write has removed and counted the erased records, and `batches` have none.
         return replace(copier.copy_shard(snapshot), results=copy.results)
 

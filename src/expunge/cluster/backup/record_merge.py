@@ -65,7 +65,7 @@ class RecordMerge:
         return {
             ensemble.id: ShardRestorer(
                 ensemble.specification,
-                load_model(ensemble.specification),  # `Restoration` has compared its version.
+                load_model(ensemble.specification).version,  # `Restoration` has compared it.
                 tombstones,
                 plan.history.ledger.head,
                 finished_sequence=plan.find_finished_sequence(),

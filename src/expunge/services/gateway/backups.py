@@ -16,8 +16,6 @@ from expunge.catalog import DEFAULT_ENSEMBLE_ID, EnsembleDefinition, get_local_i
 from expunge.control.erasure.purge import PIN_TIMEOUT_SECONDS
 from expunge.errors import ExpungeError, InvalidInputError, ObjectUnavailableError
 from expunge.formats import ShardCopy
-from expunge.models.base import Model
-from expunge.services.ensemble_models import load_ensemble_model
 from expunge.services.gateway.context import GatewayContext
 from expunge.services.gateway.ensemble_routes import EnsembleQuery, fetch_requested_shard
 from expunge.services.gateway.http import Endpoint, describe_exception
@@ -57,8 +55,6 @@ class BackupRoutes:
     def __init__(self, context: GatewayContext, shards: ShardService) -> None:
         self._context = context
         self._shards = shards
-        # By ensemble id. It keeps only the last, since a backup copies one ensemble after another.
-        self._models: dict[int, Model] = {}
         # A writer blocks while its client does not read, so it must not take a thread from ingests and erasures.
         self._executor = ThreadPoolExecutor(MAX_CONCURRENT_PINS + 1, "backup")
 
@@ -76,7 +72,7 @@ class BackupRoutes:
         ]
 
     async def back_up_shard(self, request: Request) -> Response:
-        """Return an archive of a shard's remaining records, clean checkpoints and model."""
+        """Return an archive of a shard's remaining records and clean model."""
         ensemble, shard_index = await fetch_requested_shard(self._context, request)
         # Release 0.1.0 names no ensemble, and would store this shard as the default ensemble's and report success.
         if ensemble.id != DEFAULT_ENSEMBLE_ID and "ensemble" not in request.query_params:
@@ -124,13 +120,10 @@ class BackupRoutes:
     async def _copy_shard(
         self, ensemble: EnsembleDefinition, shard_index: int, writer: ArchiveWriter, objects: BlockingObjectAccess
     ) -> ShardCopy:
-        identity = create_identity(self._context.settings)
-        model = self._models.get(ensemble.id) or await asyncio.to_thread(load_ensemble_model, ensemble, identity)
-        self._models = {ensemble.id: model}
         async with self._shards.pin_shard(shard_index, needs_all_records=True) as pin:
             tombstones = await self._context.tombstones.load_index(pin.snapshot.ledger_head)
             copier = ShardCopier(
-                ensemble.specification, model, tombstones, objects, writer, attempt_id=pin.id, hides_last_job=True
+                ensemble.specification, "", tombstones, objects, writer, attempt_id=pin.id, hides_last_job=True
             )
             loop = asyncio.get_running_loop()
             try:
