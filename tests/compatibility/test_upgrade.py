@@ -71,6 +71,10 @@ def test_upgrade_keeps_records_erasures_and_checkpoints(tmp_path, release, clust
             old_shards = client.wait_until_settled(WAIT_SECONDS).shards
             old_prediction = client.predict(TEXTS)
 
+            if release == "0.1.0":  # That release has no ledger archive, so the upgrade must set one.
+                archive_key = f'ledger_archive = "{tmp_path / "archive"}"'
+                for path in tmp_path.glob("*/etc/expunge.toml"):
+                    path.write_text(path.read_text().replace("[cluster]\n", f"[cluster]\n{archive_key}\n"))
             assert get_json_output(*cluster.list_node_arguments("a"), "--compile-only") == {"is_compiled": True}
             if release != "0.1.0":  # That release has no workers.
                 check_worker_is_refused(cluster, REPOSITORY_DIRECTORY)

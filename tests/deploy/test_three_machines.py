@@ -103,7 +103,7 @@ def test_each_token_opens_only_its_own_routes(cluster, role, path, body, allowed
 def test_node_refuses_plaintext_beyond_loopback(cluster, tmp_path):
     config_path = tmp_path / "expunge.toml"
     # This address is reserved for documentation, so no machine can listen on it.
-    config_text = f"[cluster]\nsecrets_file = '{cluster.directory}/secrets.json'\n"
+    config_text = f"[cluster]\nsecrets_file = '{cluster.directory}/secrets.json'\nledger_archive = 'archive'\n"
     config_text += "nodes = [{name = 'a', host = '192.0.2.1'}]\n"
     errors = []
     for setting in ("", "allow_plaintext = true"):

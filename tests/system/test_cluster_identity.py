@@ -222,7 +222,8 @@ def test_new_node_takes_the_bucket_prefix_of_the_cluster(nodes, garage, is_clust
 def test_new_node_with_another_archive_or_object_store_is_refused(nodes, garage):
     nodes.start_nodes("abc", "abc")
     cluster_keys, s3_keys = nodes.cluster_keys, garage.format_config().removeprefix("[cluster]\n")
-    for nodes.cluster_keys, setting in (("", "ledger_archive"), (cluster_keys + s3_keys, "object_store")):
+    other_keys = {"ledger_archive": 'ledger_archive = "other-archive"\n', "object_store": cluster_keys + s3_keys}
+    for setting, nodes.cluster_keys in other_keys.items():
         nodes.launch_nodes("d", "abcd")
         with nodes.create_client() as client:
             wait_until(lambda: nodes.supervisors["d"].poll() or len(client.get_status().nodes) > 3)
