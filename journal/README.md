@@ -29,6 +29,7 @@ before the split into subpackages.
 - [The ledger archive](decisions/ledger-archive.md)
 - [Checking the archive like a replica](decisions/archive-checks.md)
 - [No cluster without an archive, and no disk without its ledger](decisions/required-archive.md)
+- [An ingest waits for the archive, so that its loss is reported](decisions/ingest-waits-for-the-archive.md)
 - [A cluster's identity is declared](decisions/declared-identity.md)
 - [Tombstones in mapped runs, and a ledger that is ten years old](decisions/tombstone-runs.md)
 - [Tombstones that are verified when they are used](decisions/verified-tombstones.md)

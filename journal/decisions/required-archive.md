@@ -23,7 +23,12 @@ included it, and a rollback returned a purged user.
    be a later one. The store reads the file, because the ledger node of a former member never catches up without its peers.
 3. A ledger with erasures for which no archive is found, as after an upgrade that has not yet started, counts as one whose archive is lost.
 
-Deleted: `--allow-two-ledgers` with its four checks, and the versions from the clock.
+Deleted: `--allow-two-ledgers` with its four checks, the versions from the clock, and the copies of each state of an erasure in the ledger.
+
+One mechanism stays, and now always applies: each leader skips the attempt ids up to the clock. It was meant for a cluster without an archive,
+but a rollback that includes the archive looks the same, and a disk that starts late would otherwise lose its later records to the sweep.
+
+In the simulation, half of the seeds had no archive, and all now have one. The seeds of a recovery without one now lose it in the disaster.
 
 ## Other cases of the same kind
 

@@ -126,7 +126,7 @@ def test_pin_waits_until_the_ledger_has_the_confirmed_cutoff(driver):
 def test_cutoff_and_the_end_of_its_expiry_wait_for_the_archive(driver):
     configure_retention(driver, 10)
     machine = driver.machine
-    machine.archive.is_enabled = True
+    driver.set_archived_position(0, 0)
     driver.run_iteration(protocol.ConfirmRetention(10))
     record_cutoff(driver)
     driver.advance_time(10)

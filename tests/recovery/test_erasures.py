@@ -60,8 +60,7 @@ def test_erasure_is_purged_only_once_the_archive_has_its_final_record():
     driver = ControlDriver()
     erasure_id = driver.erase(0)
     machine = driver.machine
-    machine.archive.is_enabled = True
-    machine.archive.record_write(sequence=1, version=FIRST_NUMBER)
+    driver.set_archived_position(sequence=1, version=FIRST_NUMBER)
     for _ in range(10):
         driver.finish_jobs()
     driver.copies_records = False

@@ -19,7 +19,6 @@ class ArchiveServer(Process):
     def __init__(self, cluster):
         super().__init__(cluster.world, "archive")
         self._cluster = cluster
-        self.is_enabled = self.random.random() < 0.5
         self.head, self.version, self.finished_erasures = LedgerHead(), 0, {}
         self.change_number, self._stored_statuses = 0, set()
         # Until this time, a fault may delay the writes to the archive, and so the acknowledgments.
@@ -34,8 +33,9 @@ class ArchiveServer(Process):
                 stored = self.finished_erasures.get(details.status.id, details)
                 if get_record_order(details.status) >= get_record_order(stored.status):
                     self.finished_erasures[details.status.id] = details
-        else:
+        if isinstance(command, events.AppendToArchive | events.WriteArchiveVersion):
             self.version = max(self.version, command.version)
+        if isinstance(command, events.AppendToArchive | events.WriteArchiveChangeNumber):
             self.change_number = max(self.change_number, command.change_number)
         if isinstance(command, events.AppendToArchive) and command.head.sequence > self.head.sequence:
             self.head = command.head
@@ -45,17 +45,15 @@ class ArchiveServer(Process):
 
     def has_erasure(self, erasure_id):
         details = self.finished_erasures.get(erasure_id)
-        return not self.is_enabled or (details is not None and details.status.purged_at is not None)
+        return details is not None and details.status.purged_at is not None
 
     def check_status_is_durable(self, status):
         """`status` reports a new state, which must survive the loss of the metadata store."""
-        stored_statuses = self._stored_statuses if self.is_enabled else self._cluster.ledger.stored_statuses
-        if status not in stored_statuses:
-            raise ViolationError("archive" if self.is_enabled else "ledger", f"only the metadata store has {status}")
+        if status not in self._stored_statuses:
+            raise ViolationError("archive", f"only the metadata store has {status}")
 
     def take_snapshot(self):
-        if self.is_enabled:
-            self._snapshots.append(dict(self._cluster.checker.state))
+        self._snapshots.append(dict(self._cluster.checker.state))
 
     def check_rollback(self, erasure_state, users):
         """An erasure of `users` has just reached `erasure_state`. Recover a recent snapshot, and check its voters."""

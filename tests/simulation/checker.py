@@ -113,7 +113,7 @@ class Checker:
     def _check_overdue_erasures(self):
         """Only a fault of the archive may delay an acknowledgment, and no predictor may serve the erased users then."""
         archive, now = self._cluster.archive, self._world.time
-        if not archive.is_enabled or now > archive.recovery_time:
+        if now > archive.recovery_time:
             raise ViolationError("P6", f"not acknowledged in time: {min(self._deadlines, key=self._deadlines.get)}")
         for erasure_id in (key for key, deadline in self._deadlines.items() if now > deadline):
             if erasure_id not in self._enforcements:

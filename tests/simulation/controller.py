@@ -100,7 +100,6 @@ class Term:
             log.position.commit_number,
             process.read_clock(),
             process.read_unix_time(),
-            has_archive=process.cluster.archive.is_enabled,
             quorum=process.cluster.quorum,
         )
         self.leader = Leader(machine, key_fingerprint=b"")
@@ -145,7 +144,7 @@ class Term:
                     process.world.run_task(self._commit_changes(command))
                 case events.StepDown():
                     self._end_term()
-                case events.AppendToArchive() | events.WriteArchiveVersion() | events.ArchiveFinishedErasures():
+                case _ if isinstance(command, events.ArchiveCommand):
                     process.start_task(self._call_archive, command)
                 case _:
                     process.start_task(self._call_ledger, command)

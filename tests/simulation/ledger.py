@@ -138,7 +138,6 @@ class LedgerState:
         self.commit_watermark = 0
         self.archived_erasures = {}
         # The statuses in any state.
-        self.stored_statuses = set()
         # The highest commit watermark that a client has been told is durable.
         self.confirmed_commit_number = 0
         self._majority_size = len(names) // 2 + 1
@@ -159,7 +158,6 @@ class LedgerState:
                 self._record_entry(ledger.get_entry_head(item), ledger.decode_entry(item))
             elif item.key.startswith((ledger.FINISHED_ERASURE_PREFIX, ledger.LATE_ERASURE_PREFIX)):
                 status = msgpack.decode(item.value, type=ErasureDetails).status
-                self.stored_statuses.add(status)
                 if status.purged_at is not None:
                     self.archived_erasures[status.id] = status
 

@@ -48,8 +48,10 @@ def select_users_by_ledger_indexes(trainer, snapshot):
 
 def purge_without_archive(tracker, erasures, filtered_sequence, archive, *times):
     """Neither wait for the erasure's entry nor copy its final record."""
-    advance_erasures(tracker, erasures, filtered_sequence, ArchiveProgress(False), *times)
-    records = erasures.list_uncopied_records(len(erasures.uncopied)) if archive.is_enabled else []
+    complete_archive = ArchiveProgress()
+    complete_archive.record_write(math.inf, math.inf)
+    advance_erasures(tracker, erasures, filtered_sequence, complete_archive, *times)
+    records = erasures.list_uncopied_records(len(erasures.uncopied))
     erasures.confirm_copies(details for details in records if details.status.purged_at is not None)
 
 
@@ -137,7 +139,7 @@ PLANTED_BUGS = (
         ),
         "purge_ignores_archive": PlantedBug("P2 archive", PurgeTracker, "advance_erasures", purge_without_archive),
         "state_reported_before_its_copy": PlantedBug(
-            "archive ledger", ErasureTracker, "report_copied_states", report_without_copy
+            "archive", ErasureTracker, "report_copied_states", report_without_copy
         ),
         "rollback_check_ignores_version": PlantedBug("P2", OldState, "is_behind", lambda state, *numbers: False),
         "purge_ignores_pins": PlantedBug(

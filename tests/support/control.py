@@ -1,5 +1,6 @@
 """Drives the control state machine by hand, with a store that commits at once and a clock that tests advance."""
 
+import math
 from array import array
 
 from expunge import formats, protocol
@@ -62,7 +63,13 @@ class ControlDriver:
         self.commit_number += 1
         unix_time = self.now + self.clock_offset_seconds
         self.machine = ControlMachine(self.config, self.stored, self.commit_number, self.now, unix_time)
+        self.set_archived_position(math.inf, math.inf)
         self.run_iteration()
+
+    def set_archived_position(self, sequence, version):
+        """By default, the archive has every commit at once."""
+        self.machine.archive.record_write(sequence, version)
+        self.machine.archive.record_change_number(math.inf)
 
     def run_iteration(self, *requests, entry=None):
         """Run one iteration, and those that report the states which erasures have reached in it."""

@@ -92,10 +92,16 @@ class AppendToArchive(Struct, frozen=True):
 
 
 class WriteArchiveVersion(Struct, frozen=True):
-    """Make the committed `disk_list`, and then `version` and `change_number`, durable in the ledger archive."""
+    """Make the committed `disk_list`, and then `version`, durable in the ledger archive."""
 
     version: int
-    change_number: int = 0
+    disk_list: bytes = b""
+
+
+class WriteArchiveChangeNumber(Struct, frozen=True):
+    """Make the committed `disk_list`, and then `change_number`, durable in the ledger archive. Ingests wait for it."""
+
+    change_number: int
     disk_list: bytes = b""
 
 
@@ -106,7 +112,7 @@ class ArchiveFinishedErasures(Struct, frozen=True):
 
 
 # The driver reports ArchiveUpdated or ArchiveCommandFailed.
-ArchiveCommand = AppendToArchive | WriteArchiveVersion | ArchiveFinishedErasures
+ArchiveCommand = AppendToArchive | WriteArchiveVersion | WriteArchiveChangeNumber | ArchiveFinishedErasures
 # These are idempotent. If one fails, the driver reports LedgerCommandFailed, and the leader issues it again.
 LedgerCommand = AppendEntry | WriteWatermark | ReadFinishedErasures | StoreFinishedErasures | StoreVersionHistory
 Command = SendReply | Commit | StepDown | LedgerCommand | ArchiveCommand

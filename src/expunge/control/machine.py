@@ -63,7 +63,6 @@ class ControlMachine:
         leader_term: int,
         now: float,
         unix_time: float,
-        has_archive: bool = False,
         quorum: Quorum | None = None,
     ) -> None:
         """Take over from `state`. `now` is after the commit that made this controller the leader.
@@ -79,9 +78,7 @@ class ControlMachine:
             state = load_state(config, state, now, unix_time, tombstone_key=b"")
         stored = state.other_values
         self.header = state.header
-        # The archive may be as new as a state without batches, and the objects of a lost cluster may be on a disk that
-        # starts late, or in a bucket that no store has listed yet.
-        self._must_skip_to_clock = not has_archive or not self.header.last_batch_number
+        self._must_skip_to_clock = True
         self.write_batch = state.write_batch
         self.shards = state.shards
         self.erasures = state.erasures
@@ -98,7 +95,7 @@ class ControlMachine:
             self.write_batch, stored, self.membership, None if config.cluster.s3 else self.unread_data
         )
         self.recovery = RecoveryTracker(self.write_batch, stored)
-        self.archive = ArchiveProgress(has_archive)
+        self.archive = ArchiveProgress()
         self.trainers = TrainerPool(are_segments_on_nodes=config.cluster.s3 is None)
         self.transitions = ShardTransitions(
             self.write_batch, self.shards, self.versions, self.erasures, self.ingest, self.trainers
@@ -398,7 +395,8 @@ class ControlMachine:
     def handle_commit(self, commit_number: int, now: float) -> None:
         """The state equals that of commit `commit_number`, which landed before `now`."""
         self._record_serving_state(commit_number, now)
-        self.archive.record_commit(self.header.ledger_head.sequence, self.versions.header.version, now)
+        header = self.header
+        self.archive.record_commit(header.ledger_head.sequence, self.versions.header.version, header.change_number, now)
         is_watermark_needed = self.erasures.handle_commit(commit_number)
         if not self.adopter.is_adopting and self.purge.start_round(now):
             self.purge.stage_view(commit_number, self._create_sweep_view())

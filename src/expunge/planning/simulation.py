@@ -153,8 +153,11 @@ class Simulation:
                     self._send_event(events.WatermarkWritten(command.commit_number))
                 case events.ReadFinishedErasures():
                     self._send_event(events.FinishedErasuresRead(command.lookup_id, {}))  # No request is repeated.
+                case _ if isinstance(command, events.ArchiveCommand):
+                    self._needs_tick = True  # The next iteration reports what has waited for the write.
+                    sequence, version = self.machine.header.ledger_head.sequence, self.machine.versions.header.version
+                    self._send_event(events.ArchiveUpdated(command, sequence, version))
                 case events.StoreFinishedErasures():
-                    self._needs_tick = True  # The next iteration reports their states.
                     self._send_event(events.FinishedErasuresStored([item.status.id for item in command.erasures]))
                 case events.StoreVersionHistory():
                     self._send_event(events.VersionHistoryStored(command.history.version))

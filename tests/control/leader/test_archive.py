@@ -3,11 +3,14 @@
 import pytest
 from msgspec.structs import replace
 
+from expunge import protocol
 from expunge.control import events
 from expunge.control.erasure.archive_progress import MAX_LAG_SECONDS
 from expunge.control.leader.archive_writer import WRITE_INTERVAL_SECONDS
 from expunge.control.status.summary import create_status
+from expunge.formats import BatchObject
 from tests.control.leader.test_leader import ScriptedDriver
+from tests.support.control import create_reference
 
 
 def run_iteration(driver, **tick_fields):
@@ -39,7 +42,7 @@ def list_problem_codes(driver):
 @pytest.fixture
 def driver():
     """A leader that has committed one erasure, and whose append of it to the archive is in progress."""
-    driver = ScriptedDriver(has_archive=True)
+    driver = ScriptedDriver(held_archive_commands=events.ArchiveCommand)
     run_iteration(driver)
     confirm_append(driver, *driver.take_commands(events.AppendToArchive))
     driver.start_admission_commit(driver.submit_erasure("gateway"))
@@ -81,12 +84,41 @@ def test_acknowledgment_outwaits_an_outage_and_the_health_degrades(driver):
     check_acknowledgment_follows_its_record(driver)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/archive-outage-delays-acknowledgment.md")
-def test_erasure_is_acknowledged_by_its_deadline_during_an_outage(driver):
-    for _ in range(9):
-        driver.now += driver.machine.config.erasure.deadline_seconds / 10
-        run_iteration(driver)
-    assert driver.get_erasure_state() == "acknowledged"
+def commit_ingest(driver):
+    """Return the write of the change number, for which alone the reply to the ingest then waits."""
+    driver.send_event(events.RequestReceived(protocol.OpenIngest(), "gateway"))
+    run_iteration(driver)
+    attempt_id = driver.take_commands(events.SendReply)[-1].result.attempt_id
+    batch = BatchObject(create_reference(f"batches/{attempt_id}-batch"), 1, b"")
+    driver.send_event(events.RequestReceived(protocol.CommitBatch(attempt_id, batch, bytes(2), False), "gateway"))
+    run_iteration(driver)
+    run_iteration(driver)
+    return driver.take_commands(events.WriteArchiveChangeNumber)
+
+
+def test_ingest_is_acknowledged_only_once_the_archive_has_its_change_number():
+    driver = ScriptedDriver(held_archive_commands=events.WriteArchiveChangeNumber)
+    (write,) = commit_ingest(driver)
+    assert write.change_number == driver.machine.header.change_number == 1
+    assert not driver.take_commands(events.SendReply)
+    driver.confirm_archive_write(write)
+    assert driver.leader.needs_iteration
+    run_iteration(driver)
+    assert [reply.result for reply in driver.take_commands(events.SendReply)] == [1]
+
+
+@pytest.mark.parametrize("is_stalled", [True, False], ids=["stalled", "failing"])
+def test_ingest_continues_in_an_outage_that_the_health_reports(is_stalled):
+    driver = ScriptedDriver(held_archive_commands=events.WriteArchiveChangeNumber)
+    (write,) = commit_ingest(driver)
+    if is_stalled:
+        driver.now += MAX_LAG_SECONDS
+    else:
+        driver.send_event(events.ArchiveCommandFailed(write, "the directory did not answer"))
+    run_iteration(driver)
+    assert len(driver.take_commands(events.SendReply)) == 1 and "archive_lagging" in list_problem_codes(driver)
+    commit_ingest(driver)
+    assert len(driver.take_commands(events.SendReply)) == 1
 
 
 def test_acknowledgment_waits_while_only_the_leader_sees_the_archive(driver):

@@ -16,15 +16,27 @@ SUBMISSION = protocol.SubmitErasures([protocol.ErasureRequest("erasure", 0, byte
 
 
 class ScriptedDriver:
-    """Collects the leader's commands, so that a test decides when each one finishes."""
+    """Collects the leader's commands, so that a test decides when each one finishes.
 
-    def __init__(self, has_archive=False):
+    The writes to the archive finish at once, except those of `held_archive_commands`.
+    """
+
+    def __init__(self, held_archive_commands=events.ArchiveFinishedErasures):
+        self._held_archive_commands = held_archive_commands
         self.now, self.commit_number, self.commands = 0.0, 1, []
-        self.machine = ControlMachine(Config(cluster=ClusterConfig(NODES)), {}, self.commit_number, 0, 0, has_archive)
+        self.machine = ControlMachine(Config(cluster=ClusterConfig(NODES)), {}, self.commit_number, 0, 0)
         self.leader = Leader(self.machine, b"fingerprint")
 
     def send_event(self, event):
-        self.commands += self.leader.handle_event(event, events.ClockReading(self.now, self.now))
+        for command in self.leader.handle_event(event, events.ClockReading(self.now, self.now)):
+            if isinstance(command, events.ArchiveCommand) and not isinstance(command, self._held_archive_commands):
+                self.confirm_archive_write(command)
+            else:
+                self.commands.append(command)
+
+    def confirm_archive_write(self, command):
+        sequence, version = self.machine.header.ledger_head.sequence, self.machine.versions.header.version
+        self.send_event(events.ArchiveUpdated(command, sequence, version))
 
     def take_commands(self, command_type):
         selected = [command for command in self.commands if isinstance(command, command_type)]
@@ -68,11 +80,11 @@ def test_reply_waits_for_the_commit_and_acknowledgment_for_the_watermark(driver)
     assert driver.get_erasure_state() == "queued"
     driver.send_event(events.WatermarkWritten(watermark.commit_number))
     driver.send_event(events.Tick())
-    assert not driver.take_commands(events.StoreFinishedErasures), "a time is copied only after its commit"
+    assert not driver.take_commands(events.ArchiveFinishedErasures), "a time is copied only after its commit"
     driver.finish_commit()
-    (write,) = driver.take_commands(events.StoreFinishedErasures)
+    (write,) = driver.take_commands(events.ArchiveFinishedErasures)
     assert driver.get_erasure_state() == "queued"
-    driver.send_event(events.FinishedErasuresStored(["erasure"]))
+    driver.confirm_archive_write(write)
     driver.send_event(events.Tick())
     assert driver.get_erasure_state() == "acknowledged"
     assert write.erasures == [driver.machine.erasures.get_details("erasure")]

@@ -21,7 +21,7 @@ def test_fence_is_announced_on_submission_and_withdrawn_for_a_repeat(id_count, e
     leader, version = Leader(machine, b"fingerprint"), machine.versions.header.version
     poll = create_version_poll(version, known_prefetch_number=machine.publisher.prefetch_number)
     leader.handle_event(events.RequestReceived(poll, "predictor"), clock)
-    assert leader.handle_event(events.Tick(), clock) == []
+    assert list(map(type, leader.handle_event(events.Tick(), clock))) == [events.AppendToArchive]
 
     request = protocol.ErasureRequest("erasure", 0, bytes(id_count * TOMBSTONE_BYTES), bytes(2 * id_count))
     (lookup,) = leader.handle_event(events.RequestReceived(protocol.SubmitErasures([request]), "gateway"), clock)

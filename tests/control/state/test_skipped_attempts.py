@@ -51,7 +51,7 @@ def test_objects_of_an_undone_restore_are_unread():
     assert is_unread(driver, restored_id)
 
 
-def test_disk_that_starts_late_after_a_rollback_without_an_archive_is_unread():
+def test_disk_that_starts_late_after_a_rollback_with_the_archive_is_unread():
     driver = ControlDriver()
     driver.now = 1.8e9
     driver.replace_leader()
@@ -122,7 +122,7 @@ def test_change_is_confirmed_only_once_the_ledger_knows_its_commit(change, is_wa
 def test_empty_state_with_a_new_archive_does_not_issue_the_ids_of_a_lost_cluster(s3):
     config, attempt_ids = Config(cluster=ClusterConfig(NODES, s3=s3)), []
     for unix_time in (1.8e9, 1.8e9 + 10):
-        machine = ControlMachine(config, {}, 1, 0, unix_time, has_archive=True)
+        machine = ControlMachine(config, {}, 1, 0, unix_time)
         attempt_ids.append(machine.handle_request(protocol.OpenIngest()).attempt_id)
     lost_id, new_id = attempt_ids
     ranges = machine.unread_data.list_attempt_ranges(None if s3 else "disk") if machine.unread_data else []
@@ -132,8 +132,8 @@ def test_empty_state_with_a_new_archive_does_not_issue_the_ids_of_a_lost_cluster
 
 def test_report_of_one_surviving_disk_does_not_expose_the_ids_of_another_to_the_next_leader():
     config = Config(cluster=ClusterConfig(NODES))
-    machine = ControlMachine(config, {}, 1, 0, 1.8e9, has_archive=True)
+    machine = ControlMachine(config, {}, 1, 0, 1.8e9)
     machine.handle_request(protocol.PollSweep(NODES[0], NODES[0].name, last_attempt_id=5))
-    machine = ControlMachine(config, machine.finish_iteration().state, 2, 0, 1.8e9, has_archive=True)
+    machine = ControlMachine(config, machine.finish_iteration().state, 2, 0, 1.8e9)
     machine.handle_request(protocol.OpenIngest())
     assert any(6 in item for item in machine.unread_data.list_attempt_ranges("disk"))

@@ -49,6 +49,9 @@ class ServingDriver:
                     self.stored = {key: value for key, value in (self.stored | command.changes.state).items() if value}
                     self.commit_number += 1
                     self.send_event(events.Committed(self.commit_number))
+                case _ if isinstance(command, events.ArchiveCommand):
+                    sequence, version = self.machine.header.ledger_head.sequence, self.machine.versions.header.version
+                    self.send_event(events.ArchiveUpdated(command, sequence, version))
                 case events.AppendEntry():
                     self.send_event(events.EntryAppended(LedgerHead(command.entry.sequence)))
                 case events.WriteWatermark():

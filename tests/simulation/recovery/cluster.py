@@ -7,6 +7,7 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from expunge import formats
+from expunge.recovery.evidence import ArchiveContents, LedgerContents
 from expunge.services.tombstone_follower import TombstoneFollower
 from expunge.storage.ledger import client as ledger
 from tests.simulation.archive import ArchiveServer
@@ -109,7 +110,7 @@ class RecoveredChecker(Checker):
 
 
 class RecoveredCluster(Cluster):
-    """Succeeds `previous` on `disks`. `archive` is ArchiveContents, or None for a cluster without one."""
+    """Succeeds `previous` on `disks`. `archive` is ArchiveContents, or None if it is new or lost."""
 
     def __init__(self, previous, disks, archive, tombstones, generation):
         self._is_loaded, world, config = False, previous.world, previous.config
@@ -131,9 +132,7 @@ class RecoveredCluster(Cluster):
         _, state = run_without_waiting(read_state(config, DirectStorage(disks, 0)))
         self.checker.load_state(state, disks.metadata, self.ledger.archived_erasures.values())
         self.archive = ArchiveServer(self)
-        self.archive.is_enabled = archive is not None
-        if archive:
-            self._prepare_archive(archive, state, disks)
+        self._prepare_archive(archive or ArchiveContents(LedgerContents(), 0, 0), state, disks)
         self._is_loaded = True
         for names in self.names.values():
             for name in names:

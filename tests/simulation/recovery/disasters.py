@@ -153,7 +153,7 @@ class Disaster:
             raise ViolationError("ensembles", f"a restore of intact disks has changed the cluster: {report}")
 
     def check_lost_changes(self, report, archived_records):
-        """`archived_records` were accepted so long before the stop that the archive knows of their ingest."""
+        """`archived_records` are all accepted ones, unless the archive had an outage before the stop."""
         if self._consent.is_restore or self.kind not in ("rollback", "empty disks"):
             return
         old_records = self._objects_source.disks.contents if self._objects_source else {}

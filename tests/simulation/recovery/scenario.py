@@ -11,8 +11,6 @@ from expunge import protocol
 from expunge.config import EnsembleConfig, RetentionConfig, TrainingSpecification
 from expunge.control.retention import SECONDS_PER_DAY
 from expunge.errors import ExpungeError, UnavailableError
-from expunge.formats import LedgerHead
-from expunge.recovery.evidence import ArchiveContents, LedgerContents
 from expunge.services import tombstone_follower
 from expunge.storage.ledger.protocol import create_item
 from tests.simulation.checker import ViolationError
@@ -26,7 +24,7 @@ from tests.simulation.recovery.survivors import FIRST_DAY, SLICE_DAYS, Disks, cr
 from tests.simulation.workload import Workload
 
 RUN_SECONDS = 4
-# The archive has every ingest of this age, unless a fault delays it.
+# A fault that ended this long ago no longer lets an ingest skip the archive.
 ARCHIVE_LAG_SECONDS = 1.5
 MAX_SETTLING_SECONDS = 60
 # With this limit, no record has expired.
@@ -49,16 +47,16 @@ class RecoveryScenario:
         self._world, self._random, self._profile = world, world.random, profile
         self._has_ensembles = self._random.random() < profile.ensembles_probability
         self._has_retention = self._random.random() < profile.retention_probability
-        has_archive = self._random.random() < profile.archive_probability
+        # Otherwise each disaster also destroys the archive.
+        self._keeps_archive = self._random.random() < profile.archive_probability
         self._snapshots, self._backups, self._serials = [], [], itertools.count()
         # A lost erasure may have removed the records of these users.
         self._erased_users = frozenset()
         template = Cluster(world)
         if self._has_retention:
             template.config = replace(template.config, retention=RetentionConfig(MAX_AGE_DAYS))
-        archive = ArchiveContents(LedgerContents(head=LedgerHead()), 0, 0) if has_archive else None
         self._stop_processes()
-        self._cluster = RecoveredCluster(template, Disks(), archive, TombstoneCache(), generation=0)
+        self._cluster = RecoveredCluster(template, Disks(), None, TombstoneCache(), generation=0)
 
     def run_generations(self):
         for _ in range(self._random.choice([1, 1, 2])):
@@ -105,10 +103,10 @@ class RecoveryScenario:
         if self._has_retention:
             world.schedule_event(random.random() * seconds, workload, self._shorten_retention)
         world.run_until(world.time + seconds - ARCHIVE_LAG_SECONDS, cluster.checker.check_invariants)
-        self._archived_records, start_time = set(cluster.checker.accepted_records), world.time
+        start_time = world.time
         world.run_until(world.time + ARCHIVE_LAG_SECONDS, cluster.checker.check_invariants)
-        if max(cluster.archive.recovery_time, cluster.checker.control_recovery_time) > start_time:
-            self._archived_records = set()
+        has_outage = max(cluster.archive.recovery_time, cluster.checker.control_recovery_time) > start_time
+        self._archived_records = set() if has_outage else set(cluster.checker.accepted_records)
 
     async def _create_backup(self, gateway):
         marker_key = f"backup/{gateway.create_id()}"
@@ -141,7 +139,7 @@ class RecoveryScenario:
     def _recover_cluster(self):
         old_cluster, world = self._cluster, self._world
         old_checker, config = old_cluster.checker, old_cluster.config
-        archive = old_cluster.archive.read_contents() if old_cluster.archive.is_enabled else None
+        archive = old_cluster.archive.read_contents() if self._keeps_archive else None
         self._erased_users |= old_cluster.list_removed_users()
         snapshots = take_snapshot(old_cluster), self._snapshots
         disaster = self._disaster = Disaster(
@@ -183,6 +181,6 @@ class RecoveryScenario:
         if stale_users := cluster.list_voting_users() & cluster.list_removed_users():
             raise ViolationError("P2", f"the recovery serves the erased or expired users {sorted(stale_users)}")
         cluster.checker.counters["recovery with a cutoff"] += plan.cutoff_day > FIRST_DAY
-        # Without an archive, a second loss of the ledger can repeat the epoch of the first (docs/operating/restore.md).
-        if plan.first_number <= answered_version and (cluster.archive.is_enabled or cluster.generation == 1):
+        # A second loss of the ledger and the archive can repeat the epoch of the first (docs/operating/restore.md).
+        if plan.first_number <= answered_version and (self._keeps_archive or cluster.generation == 1):
             raise ViolationError("P3", f"the recovery has {plan.first_number=} after {answered_version=}")

@@ -134,4 +134,5 @@ async def test_concurrent_writes_leave_one_change_number_and_remove_leaked_ones(
         await files.write_file(f"{archive.id}/changes/{change_number}", b"")
     archive = await reopen_archive(files)
     await asyncio.gather(*map(archive.write_change_number, (3, 5, 4)))
+    await archive.delete_old_change_numbers()
     assert await files.list_names(f"{archive.id}/changes") == ["5"]

@@ -2,7 +2,7 @@
 
 A reported state must survive the loss of the metadata store, with its time and its counts. So it takes three steps:
 1. Its time is committed in `ErasureRecord.pending_times`. Every leader therefore writes the same time.
-2. The leader copies the resulting record to the ledger archive or, without one, to the ledger.
+2. The leader copies the resulting record to the ledger archive.
 3. The next commit moves the time into the status, which clients see.
 
 If the deadline passes during step 2 of an acknowledgment, steps 1 and 2 are repeated for `late_acknowledged_at`.

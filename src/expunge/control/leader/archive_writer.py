@@ -3,9 +3,9 @@
 Only committed entries and versions are written. An archive that is ahead of the metadata store therefore proves a
 rollback.
 
-Entries, the version and the records of erasures each have one write in progress at a time. An append also carries the
-version, and runs in parallel with the ledger's commit watermark and the predictors' confirmations. An acknowledgment
-then waits for the write of its record (`erasures.py`).
+Entries, the version, the change number and the records of erasures each have one write in progress at a time. An append
+also carries the version, and runs in parallel with the ledger's commit watermark and the predictors' confirmations. An
+acknowledgment then waits for the write of its record (`erasures.py`).
 """
 
 import itertools
@@ -18,6 +18,7 @@ from expunge.control.events import (
     ArchiveFinishedErasures,
     ArchiveUpdated,
     Command,
+    WriteArchiveChangeNumber,
     WriteArchiveVersion,
 )
 from expunge.control.leader.history import MAX_ERASURES_PER_WRITE
@@ -38,7 +39,7 @@ class ArchiveWriter:
         self._progress = machine.archive
         self._commands = commands
         self._append: AppendToArchive | None = None
-        self._is_writing_version = self._is_writing_erasures = False
+        self._is_writing_version = self._is_writing_change_number = self._is_writing_erasures = False
         # An append compares the archive with the committed state. No other write precedes the first that succeeds in a
         # term, or after a failure.
         self._needs_comparison, self._is_compared = True, False
@@ -46,19 +47,18 @@ class ArchiveWriter:
         # The records of the next write, and the version that the archive must have before it.
         self._next_records: list[ErasureDetails] = []
         self._required_version = 0
-        self._sent_change_number = machine.header.change_number
         # Whether a write has finished since the last iteration.
         self.needs_iteration = False
-        if self._progress.is_enabled:
-            # A leader without an archive may have purged these.
-            purged_erasures = filter(None, map(machine.erasures.get_details, machine.erasures.purged))
-            machine.purge.unarchived.update((details.status.id, details) for details in purged_erasures)
+        # An earlier leader may have purged these with another archive, or before 0.8.0 without one.
+        purged_erasures = filter(None, map(machine.erasures.get_details, machine.erasures.purged))
+        machine.purge.unarchived.update((details.status.id, details) for details in purged_erasures)
 
     def start_writes(self, now: float) -> None:
         """Call this only while the machine's state equals the committed one."""
-        if self._progress.is_enabled and now >= self._retry_time:
+        if now >= self._retry_time:
             self._start_append()
             if self._is_compared:
+                self._start_change_number_write()
                 self._start_erasure_write()
                 self._start_version_write(now)
 
@@ -70,7 +70,10 @@ class ArchiveWriter:
             self._machine.erasures.confirm_copies(event.command.erasures)
             for details in event.command.erasures:
                 self._machine.purge.unarchived.pop(details.status.id, None)
-        if self._is_compared:
+        if isinstance(event.command, WriteArchiveChangeNumber):
+            # This write checks neither the archive's marker nor its claims, so it confirms nothing else.
+            self._progress.record_change_number(event.command.change_number)
+        elif self._is_compared:
             self._progress.record_write(event.sequence, event.version)
         self.needs_iteration = True
 
@@ -86,6 +89,8 @@ class ArchiveWriter:
                 self._append = None
             case WriteArchiveVersion():
                 self._is_writing_version = False
+            case WriteArchiveChangeNumber():
+                self._is_writing_change_number = False
             case ArchiveFinishedErasures():
                 self._is_writing_erasures = False
 
@@ -108,17 +113,19 @@ class ArchiveWriter:
             scheduled_version = max(self._progress.version, self._append.version)
         else:
             scheduled_version = version  # The next append carries it.
-        change_number = self._machine.header.change_number
-        is_outdated = version > scheduled_version or change_number > self._sent_change_number
         if (
             max(self._machine.erasures.get_unacknowledged_version(), self._required_version) > scheduled_version
-            or (is_outdated and elapsed_seconds >= WRITE_INTERVAL_SECONDS)
+            or (version > scheduled_version and elapsed_seconds >= WRITE_INTERVAL_SECONDS)
             or elapsed_seconds >= PROBE_INTERVAL_SECONDS
         ):
             self._is_writing_version, self._version_write_time = True, now
-            self._sent_change_number = change_number
-            disk_list = self._machine.membership.encode_disk_list()
-            self._commands.append(WriteArchiveVersion(version, change_number, disk_list))
+            self._commands.append(WriteArchiveVersion(version, self._machine.membership.encode_disk_list()))
+
+    def _start_change_number_write(self) -> None:
+        change_number = self._machine.header.change_number
+        if not self._is_writing_change_number and change_number > self._progress.change_number:
+            self._is_writing_change_number = True
+            self._commands.append(WriteArchiveChangeNumber(change_number, self._machine.membership.encode_disk_list()))
 
     def _start_erasure_write(self) -> None:
         if self._is_writing_erasures or not self._progress.is_shared:

@@ -2,8 +2,6 @@
 
 Only committed values are stored, and a value leaves the control state only after the ledger has confirmed it. A reader
 that asks the leader first and the ledger second therefore always finds it.
-
-Without an archive, the ledger also gets the record of each state of an erasure before it is reported (`erasures.py`).
 """
 
 import itertools
@@ -16,7 +14,6 @@ from expunge.control.events import (
     VersionHistoryStored,
 )
 from expunge.control.machine import ControlMachine
-from expunge.formats import ErasureDetails
 
 OFFLOAD_INTERVAL_SECONDS = 0.5
 MAX_ERASURES_PER_WRITE = 2000
@@ -32,8 +29,6 @@ class HistoryOffloader:
         self._commands = commands
         self._next_check_time = machine.now + OFFLOAD_INTERVAL_SECONDS
         self._is_writing = False
-        # The records of the write in progress, if their states are not yet reported.
-        self._unreported_records: list[ErasureDetails] = []
         self._confirmation: FinishedErasuresStored | VersionHistoryStored | None = None
 
     @property
@@ -42,11 +37,7 @@ class HistoryOffloader:
 
     def start_write(self, now: float) -> None:
         """Call this only while the machine's state equals the committed one."""
-        if self._is_writing:
-            return
-        if not self._machine.archive.is_enabled:
-            self._unreported_records = self._machine.erasures.list_uncopied_records(MAX_ERASURES_PER_WRITE)
-        if not self._unreported_records and now < self._next_check_time:
+        if self._is_writing or now < self._next_check_time:
             return
         if command := self._create_write():
             self._commands.append(command)
@@ -62,8 +53,6 @@ class HistoryOffloader:
         match self._confirmation:
             case None:
                 return
-            case FinishedErasuresStored() if self._unreported_records:
-                self._machine.erasures.confirm_copies(self._unreported_records)
             case FinishedErasuresStored(erasure_ids):
                 self._machine.erasures.forget_erasures(erasure_ids)
             case VersionHistoryStored(version):
@@ -74,9 +63,6 @@ class HistoryOffloader:
         versions, erasures = self._machine.versions, self._machine.erasures
         if versions.has_history_to_archive():
             return StoreVersionHistory(versions.get_history())
-        if self._unreported_records and len(erasures.purged) < MAX_DEFERRED_ERASURES:
-            return StoreFinishedErasures(self._unreported_records)
-        self._unreported_records = []
         # These writes would compete with a wave's appends for the ledger and for the leader's event loop.
         is_wave_running = len(erasures.unenforced) > 1
         if len(erasures.purged) < (MAX_DEFERRED_ERASURES if is_wave_running else 1):

@@ -14,7 +14,8 @@ Ordering requirements:
 5. The polls of predictors and grantors change nothing durable, and are answered from the last commit's state even while
    the next commit is in progress. A linearizable poll is the exception: it is a request like any other.
 6. The ledger archive receives only committed state. Acknowledgments and purges wait for it, so a rollback of every disk
-   cannot undo them unnoticed either (`archive_writer.py`). Fences and retraining do not wait.
+   cannot undo them unnoticed either (`archive_writer.py`). Fences and retraining do not wait. The replies to
+   ingests and changes of ensembles wait unless the archive fails or lags, so that their loss is reported.
 """
 
 import math
@@ -82,7 +83,7 @@ class _PendingRequest:
     serving_poll: "_ServingPoll | None" = None
     # The reply is held until the committed version is served, so that the caller's next prediction reflects it.
     awaits_activation: bool = False
-    # The reply is held until the ledger knows the commit.
+    # The reply is held until the ledger knows the commit, and the archive its change number.
     awaits_watermark: bool = False
     result: Any = None
     # Set on a trainer's poll once it has had nothing to report.
@@ -93,6 +94,12 @@ class _ServingPoll(NamedTuple):
     request: protocol.PollVersion | protocol.PollGrantor
     caller: Caller
     arrival_time: float
+
+
+class _UnconfirmedRequest(NamedTuple):
+    commit_number: int
+    change_number: int
+    request: _PendingRequest
 
 
 class _HeldReply(NamedTuple):
@@ -120,8 +127,7 @@ class Leader:
         self._held_polls: list[_PendingRequest] = []
         self._serving_polls: list[_ServingPoll] = []
         self._held_replies: deque[_HeldReply] = deque()
-        # Each has the number of the commit whose watermark it awaits.
-        self._unconfirmed_requests: deque[tuple[int, _PendingRequest]] = deque()
+        self._unconfirmed_requests: deque[_UnconfirmedRequest] = deque()
         # Whether a serving poll has arrived since the last Tick, and since the start of the last iteration.
         self._has_unanswered_poll = self._has_new_report = False
         self._has_committed = False
@@ -192,7 +198,7 @@ class Leader:
     def end_term(self) -> list[SendReply]:
         """Return a refusal for each unanswered request. The driver sends no more events."""
         requests = self._queued_requests + self._applied_requests + self._held_polls
-        requests += (request for _, request in self._unconfirmed_requests)
+        requests += (item.request for item in self._unconfirmed_requests)
         callers = [request.caller for request in requests] + self.admission.list_callers()
         callers += [poll.caller for poll in self._serving_polls] + [held.reply.caller for held in self._held_replies]
         return [SendReply(caller, NotLeaderError("this controller has stopped leading")) for caller in callers]
@@ -325,10 +331,15 @@ class Leader:
 
     def _release_replies(self, now: float) -> None:
         unconfirmed = self._unconfirmed_requests
-        unconfirmed += ((self._commit_number, item) for item in self._applied_requests if item.awaits_watermark)
+        numbers = self._commit_number, self._committed_change_number
+        unconfirmed += (_UnconfirmedRequest(*numbers, item) for item in self._applied_requests if item.awaits_watermark)
         requests = [request for request in self._applied_requests if not request.awaits_watermark]
-        while unconfirmed and unconfirmed[0][0] <= self.machine.commit_watermark:
-            requests.append(unconfirmed.popleft()[1])
+        while (
+            unconfirmed
+            and unconfirmed[0].commit_number <= self.machine.commit_watermark
+            and not self.machine.archive.delays_change(unconfirmed[0].change_number, now)
+        ):
+            requests.append(unconfirmed.popleft().request)
         for request in requests:
             if request.serving_poll is not None:
                 self._serving_polls.append(request.serving_poll)

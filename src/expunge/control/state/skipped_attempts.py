@@ -4,7 +4,7 @@ Every id is committed before it is used, so an unreferenced object with an issue
 acknowledged. Nothing is known of any other, so the stores keep its records (`services/store/sweep_guard.py`).
 
 Ids are skipped by an automatic recovery, by a leader to which a store reports a higher id than its own, and by each
-leader of a cluster that has no ledger archive or has yet to commit a batch.
+leader before its first attempt.
 
 An ingest that was open in a rolled-back state may have been acknowledged later. An automatic recovery commits its batch
 (`services/store/batch_recovery.py`). Unless that is the whole batch, the id is skipped for the disks not read.
@@ -44,7 +44,7 @@ def is_skipped_by_recovery(skipped: SkippedAttempts) -> bool:
 def compute_clock_attempt_id(last_attempt_id: int, unix_time: float) -> int:
     """Return an id in the epoch of `last_attempt_id` that an earlier history is unlikely to have reached.
 
-    Without an archive, a leader cannot tell that its state was rolled back, and the disk that shows it may start late.
+    A rollback or a loss may include the ledger archive, and the only disk that shows it may start late.
     """
     clock_id = int((unix_time - CLOCK_START_SECONDS) * _CLOCK_IDS_PER_SECOND)
     return (last_attempt_id >> EPOCH_SHIFT << EPOCH_SHIFT) + min(clock_id, _MAX_CLOCK_ID)

@@ -353,8 +353,6 @@ def _list_nodes(machine: ControlMachine) -> list[NodeStatus]:
 
 def _list_warnings(machine: ControlMachine) -> list[str]:
     config, warnings = machine.config, []
-    if not machine.archive.is_enabled and config.cluster.ledger_archive is None:
-        warnings.append("[cluster] ledger_archive is not set, so a rollback of every disk would undo erasures.")
     if config.cluster.metadata == "sqlite":
         warnings.append("The metadata store is SQLite, which does not survive the loss of its machine.")
     if len(machine.membership.members) < 3:

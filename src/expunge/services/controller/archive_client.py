@@ -248,13 +248,18 @@ class ArchiveSession:
                     archive = self.archive = await self._open_archive(command)
             elif (archive := self.archive) is None:
                 raise UnavailableError("an earlier write has failed")
+            elif isinstance(command, events.WriteArchiveChangeNumber):
+                # Every ingest waits for this, so the checks and the deletions are left to the writes of the version.
+                await archive.write_disk_list(command.disk_list)
+                await archive.write_change_number(command.change_number)
+                return events.ArchiveUpdated(command, archive.head.sequence, archive.version)
             elif isinstance(command, events.WriteArchiveVersion):
                 # A write succeeds even after the archive was deleted or replaced.
                 await archive.check_marker(self.record.marker)
                 await archive.write_disk_list(command.disk_list)
-                await archive.write_change_number(command.change_number)
                 if command.version > archive.version:
                     await archive.write_watermark(command.version)
+                await archive.delete_old_change_numbers()
             else:
                 await archive.put_erasures(command.erasures)
             # An acknowledgment follows only a write that any replacement reads.

@@ -78,7 +78,6 @@ class Leadership:
             log.position.commit_number,
             time.monotonic(),
             time.time(),
-            has_archive=True,
             quorum=quorum_driver.get_progress().quorum,
         )
         reservation = guard.reservation
@@ -178,7 +177,7 @@ class Leadership:
                     self._start_task(self._commit_changes(command))
                 case events.StepDown():
                     self._end_term(ResignationError(command.reason))
-                case events.AppendToArchive() | events.WriteArchiveVersion() | events.ArchiveFinishedErasures():
+                case _ if isinstance(command, events.ArchiveCommand):
                     self._start_task(self._call_archive(command))
                 case _:
                     self._start_task(self._call_ledger(command))

@@ -357,9 +357,12 @@ class LedgerArchive:
         if self.change_number is None or change_number > self.change_number:
             await self._files.write_file(f"{self.id}/changes/{change_number}", b"")
             self.change_number = max(self.change_number or 0, change_number)
-            old_numbers = {*self._stored_change_numbers, change_number} - {self.change_number}
-            self._stored_change_numbers = {self.change_number}
-            await self.delete_files(f"{self.id}/changes/{number}" for number in old_numbers)
+            self._stored_change_numbers.add(change_number)
+
+    async def delete_old_change_numbers(self) -> None:
+        old_numbers = {number for number in self._stored_change_numbers if number != self.change_number}
+        self._stored_change_numbers -= old_numbers
+        await self.delete_files(f"{self.id}/changes/{number}" for number in old_numbers)
 
     async def write_disk_list(self, disk_list: bytes) -> None:
         """Record the committed `disk_list`, unless it is empty or this object has just written it."""
