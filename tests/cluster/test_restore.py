@@ -40,6 +40,7 @@ from tests.support.restores import (
 )
 from tests.support.system import (
     SHARD_COUNT,
+    SLICE_COUNT,
     create_config,
     get_shard_index,
     remove_users,
@@ -88,11 +89,13 @@ def test_purged_erasure_stays_purged_and_untouched_shards_serve_at_once(start_cl
     with cluster.create_client() as client:
         check_cluster(client, RECORDS, ["u0"])
         assert client.erase(["u0"]).info == erasure.info
-        # The restored checkpoints are used: this user has records in the last two slices only.
-        user_id = next(f"u{index}" for index in range(10, 240, 6) if get_shard_index(f"u{index}") != shard_index)
-        client.erase([user_id], wait="purged")
-        assert client.get_status().shards[get_shard_index(user_id)].last_trained_slice_count == 2
-        check_cluster(client, RECORDS, ["u0", user_id])
+        # These users have records in the last two slices only. The backup has no checkpoints, so one job trains all.
+        other_index = (shard_index + 1) % SHARD_COUNT
+        user_ids = [f"u{index}" for index in range(10, 240, 6) if get_shard_index(f"u{index}") == other_index][:2]
+        for user_id, expected_count in zip(user_ids, (SLICE_COUNT, 2), strict=True):
+            client.erase([user_id], wait="purged")
+            assert client.get_status().shards[other_index].last_trained_slice_count == expected_count
+        check_cluster(client, RECORDS, ["u0", *user_ids])
     paths = list(cluster.data_directory.glob(OBJECT_PATTERN))
     assert paths and all(int(path.name.lstrip(".").partition("-")[0]) >> EPOCH_SHIFT == 1 for path in paths)
 
