@@ -291,6 +291,7 @@ before the split into subpackages.
 - [The fault harness plants no bug in a worker](bugs/harness-workers-lack-planted-bugs.md)
 - [A failed backup counts as recent, a corrected clock stops audits, and a failed audit raises no alert](bugs/health-backups-audits-and-clock-errors.md)
 - [A predictor that reached no grantors was not reported](bugs/health-refusing-predictor.md)
+- [Objects on a draining store were reported as lost](bugs/health-draining-objects-reported-lost.md)
 - [A start or a restore ignored the absence of its ledger archive](bugs/identity-absent-archive-ignored.md)
 - [Under `up`, `adopt-prefix` for a lost cluster brought erased users back](bugs/identity-adoption-after-first-start.md)
 - [`adopt-prefix` transferred the records, and not their erasures](bugs/identity-adoption-leaves-archive.md)

@@ -44,7 +44,8 @@ def test_restore_with_one_lost_ledger_needs_the_archive(tmp_path, names, loses_d
         result = run_expunge(*arguments)
         assert result.returncode == 1 and "--skip-archive-check" in result.stderr, result.stderr
         (tmp_path / "unmounted").rename(tmp_path / "archive")
-        assert get_json_output(*arguments)["erasure_sequence"] == 1
+        for _ in range(2):  # The member that the first restore has filled does not count as lost in the second.
+            assert get_json_output(*arguments)["erasure_sequence"] == 1
 
 
 def test_erasure_that_a_rebuilt_ledger_lacks_comes_from_the_archive(start_cluster, tmp_path):

@@ -177,3 +177,14 @@ def test_previous_directory_survives_the_loss_of_the_metadata(driver, directory,
     erasure_id = erase_and_rewrite(driver)
     sweep_all_nodes(driver, replace(MOVED_POLL, directory=directory, disk_list=disk_list))
     assert driver.get_state(erasure_id) == expected_state
+
+
+def test_object_is_not_lost_while_a_draining_store_may_have_it(driver):
+    def list_problem_codes():
+        return {problem.code for problem in create_status(driver.machine, "node-0", 0).problems}
+
+    report = protocol.PollSweep(NODES[0], NODES[0].name, missing_copy_count=1, lost_keys=("shard-0/1-segment",))
+    driver.run_iteration(protocol.RemoveNode(NODE.name), report)
+    assert list_problem_codes() >= {"node_draining", "copies_missing"} and "objects_lost" not in list_problem_codes()
+    driver.advance_time(DRAINING_TIMEOUT_SECONDS + 1)
+    assert "objects_lost" in list_problem_codes()

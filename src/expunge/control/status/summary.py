@@ -180,7 +180,9 @@ def _list_leader_problems(machine: ControlMachine) -> Iterator[Problem]:
         yield create_problem("node_slow", f"Jobs take far longer on {', '.join(names)} than on the other nodes.")
     if names := list_slow_disks(reports):
         yield create_problem("disk_slow", f"The disk is far slower on {', '.join(names)} than on the other nodes.")
-    if lost_keys := sorted({key for report in reports for key in report.lost_keys}):
+    lost_keys = sorted({key for report in reports for key in report.lost_keys})
+    # A member reads only from members, so a draining store may have the copies. They count as missing meanwhile.
+    if lost_keys and not machine.membership.draining_stores:
         yield create_problem("objects_lost", f"{len(lost_keys)} object(s) have no valid copy, such as {lost_keys[0]}.")
     if errors := [f"On {report.node.name}, {report.model_error}." for report in reports if report.model_error]:
         yield create_problem("model_nonconforming", errors[0])

@@ -94,7 +94,10 @@ class Repairer:
         """Return the lost keys that a view requested after the loss still references; others were merely swept."""
         references = self._references
         keys = {key for key, view_count in self._lost_view_counts.items() if references.view_count >= view_count + 2}
-        lost_keys = {key for key in keys if references.get_reference(key) is not None}
+        # A draining store may have sent the copy since.
+        lost_keys = {
+            key for key in keys if (item := references.get_reference(key)) and not self._directory.has_copy(item)
+        }
         for key in keys - lost_keys:
             del self._lost_view_counts[key]
         return tuple(sorted(lost_keys)[:_MAX_REPORTED_KEYS])
