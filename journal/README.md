@@ -35,6 +35,7 @@ before the split into subpackages.
 - [Tombstones that are verified when they are used](decisions/verified-tombstones.md)
 - [Backup and restore](decisions/backup-and-restore.md)
 - [Backups that a restore accepts](decisions/consistent-backups.md)
+- [A backup has no checkpoints](decisions/backups-without-checkpoints.md)
 - [One restore](decisions/one-restore.md)
 - [One recovery](decisions/one-recovery.md)
 
@@ -175,7 +176,6 @@ before the split into subpackages.
 
 ## Open bugs
 
-- [An outage of the ledger archive delays acknowledgments past the deadline](bugs/archive-outage-delays-acknowledgment.md)
 - [After a loss of checkpoints, a backup can identify a purged user](bugs/backup-lost-checkpoints-identify-purged-user.md)
 - [The search for damaged spellings of an erased id is partial](bugs/ids-damaged-spelling-search-is-partial.md)
 - [A data file that was copied out of a Delta table imports with its deleted rows](bugs/import-copied-delta-file.md)
@@ -224,6 +224,7 @@ before the split into subpackages.
 - [The archives of past rehearsals slow every start](bugs/archive-start-reads-every-fork-record.md)
 - [One version gives two scores after a rollback](bugs/archive-version-repeats-after-rollback.md)
 - [An archive that 0.3.0 wrote last stops an automatic recovery](bugs/archive-without-host-name-is-forked.md)
+- [An outage of the ledger archive delays acknowledgments past the deadline](bugs/archive-outage-delays-acknowledgment.md)
 - [The last voter keeps voting after a failed audit](bugs/audit-failed-last-voter.md)
 - [A shard that has failed its audit keeps voting at the floor](bugs/audit-failed-shard-keeps-voting.md)
 - [The checkpoints in a backup can identify a purged user](bugs/backup-checkpoints-identify-purged-user.md)

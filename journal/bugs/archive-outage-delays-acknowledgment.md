@@ -3,7 +3,7 @@
 While the ledger archive cannot be written, erasures stay `queued`, even past `deadline_seconds`. Their records are still out of every
 prediction by the deadline. Restoring the archive, or setting another, releases the acknowledgments.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -19,7 +19,9 @@ It is the cost of [acknowledging only what the archive has](archive-acknowledgme
 
 ## Fix
 
-None. The timeout of 0.3.0 kept P6, and a rollback of every disk then brought an acknowledged erasure's user back. During the outage nothing
+The guarantees now state what holds: enforcement by the deadline, and the acknowledgment by then if the archive can be written. The delay remains.
+
+The timeout of 0.3.0 kept P6, and a rollback of every disk then brought an acknowledged erasure's user back. During the outage nothing
 outside those disks has the erasure, so either P2 after that rollback or P6 must yield. P2 has priority.
 
 ## Cost
@@ -28,6 +30,5 @@ None.
 
 ## Tests
 
-Expected to fail:
-
-- `tests/control/test_archive.py::test_erasure_is_acknowledged_by_its_deadline_during_an_outage`
+- `tests/control/leader/test_archive.py::test_acknowledgment_outwaits_an_outage_and_the_health_degrades`
+- `tests/system/test_ledger_archive_recovery.py::test_erasure_is_enforced_without_its_archive_and_acknowledged_once_a_new_one_is_set`

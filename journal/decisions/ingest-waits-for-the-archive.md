@@ -22,7 +22,15 @@ The write is one empty file, shared by all ingests that commit while the last on
 
 ## Cost
 
-@@COST
+200 ingests of one record in sequence, on three nodes of `up` with the archive on the same disk, on four busy CPUs, three runs alternately:
+
+| | Median, ms | 90th percentile, ms |
+|---|---|---|
+| Without the wait | 21.2, 19.8, 21.8 | 28.9, 29.6, 29.9 |
+| With it | 22.0, 23.4, 25.6 | 33.1, 34.0, 34.7 |
+
+With a bucket, which was not measured, an ingest waits for one PUT, or for two if another ingest has just committed. The bucket then gets up to
+one PUT for each group of ingests, where it got four a second. The first ingest of an outage can wait 2 s.
 
 ## Limit
 
