@@ -177,9 +177,6 @@ before the split into subpackages.
 ## Open bugs
 
 - [After a loss of checkpoints, a backup can identify a purged user](bugs/backup-lost-checkpoints-identify-purged-user.md)
-- [The search for damaged spellings of an erased id is partial](bugs/ids-damaged-spelling-search-is-partial.md)
-- [A data file that was copied out of a Delta table imports with its deleted rows](bugs/import-copied-delta-file.md)
-- [A single rounded id string in a request is accepted](bugs/ingest-accepts-few-rounded-ids.md)
 - [Behind nginx, an ingest can get 502 while a node is down and no controller leads](bugs/nginx-ingest-gets-502-without-leader.md)
 - [Behind nginx, an ingest without two stores reports a timeout of the gateways](bugs/nginx-ingest-hides-store-loss.md)
 - [Predictions stop if grantors restart while no leader can commit](bugs/serving-restarted-grantors.md)
@@ -187,13 +184,18 @@ before the split into subpackages.
 - [Without a leader, a restarted predictor waits if the metadata store lacks the active version](bugs/serving-store-lacks-active-version.md)
 - [A request can make an unpromoted plug-in stop a predictor](bugs/serving-candidate-crashes-predictor.md)
 
+## Stated limits
+
+No program can decide these cases. Each entry has the argument.
+
+- [A data file that was copied out of a Delta table imports with its deleted rows](bugs/import-copied-delta-file.md)
+- [A single rounded id string in a request is accepted](bugs/ingest-accepts-few-rounded-ids.md)
+
 ## Fixed bugs
 
 - [A replaced cluster that starts with its last state misses the erasures of its replacement](bugs/archive-snapshot-misses-replacement.md)
 - [An empty volume in a new container applies the erasures of a rehearsal at its path](bugs/archive-empty-volume-applies-rehearsal.md)
 - [A cloned disk at the same path writes its original's archive](bugs/archive-cloned-disk.md)
-- [A data file that was copied out of a Delta table imports with its deleted rows](bugs/import-copied-delta-file.md)
-- [A single rounded id string in a request is accepted](bugs/ingest-accepts-few-rounded-ids.md)
 - [An unpromoted plug-in that hangs in its constructor delays the promoted retrains](bugs/jobs-hung-constructor.md)
 - [A plug-in's import runs beside another plug-in's training](bugs/jobs-plug-in-import-runs-at-once.md)
 - [One version gives two scores after a plug-in's pretrained weights change](bugs/models-pretrained-weights-change.md)
