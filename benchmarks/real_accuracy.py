@@ -1,6 +1,7 @@
 """Compare the built-in text models with unsharded TF-IDF and fastText on public data. No cluster is involved.
 
-docs/accuracy.md says which files DATA_DIRECTORY needs. Every figure is a mean over the seeds, on held-out records.
+docs/reference/accuracy.md says which files DATA_DIRECTORY needs.
+Every figure is a mean over the seeds, on held-out records.
 A seed changes the training and validation records, their order and their shards. The peers need uv on PATH.
 """
 

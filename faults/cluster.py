@@ -359,7 +359,7 @@ class Cluster:
             await pool.close()
 
     async def _empty_removed_disks(self) -> list[str]:
-        """Empty each removed disk that its store has refused, as docs/runbooks.md says. Return the missing refusals."""
+        """Empty each removed disk that its store has refused, as its runbook says. Return the missing refusals."""
         missing_refusals = []
         for node in self.nodes:
             if (disk_id := node.read_disk_id()) not in node.removed_disk_ids:

@@ -1,4 +1,4 @@
-"""The faults that involve an operator, who follows docs/operating/restore.md and docs/runbooks.md under load.
+"""The faults that involve an operator, who follows docs/operating/restore.md and docs/operating/runbooks.md under load.
 
 Each is a context manager, like those of injection.py. A prescribed command that fails ends the run.
 """

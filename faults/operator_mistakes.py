@@ -212,7 +212,7 @@ async def rotate_secrets(target: Target) -> AsyncIterator[str]:
             cluster.secrets = read_secrets(path)
         await _restart_node(target, node)
         if step == "switch" and variant == "forgotten" and target.node is target.get_leader_node():
-            # `node` and the leader are two steps apart. docs/secrets.md says to restart the one that is behind.
+            # `node` and the leader are two steps apart. The manual says to restart the one that is behind.
             await asyncio.sleep(_REFUSAL_SECONDS)
             await _restart_node(target, target.node)
         await target.workload.wait_for(f"{node.name} after `{step}`", cluster.wait_until_ready(nodes))

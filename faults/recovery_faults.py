@@ -29,7 +29,7 @@ async def _wait_for_status(target: Target, is_expected: Callable[[ClusterStatus]
 
 
 async def _replace_members(target: Target) -> None:
-    """Follow "Replacing a machine" of docs/quorum.md twice. Each old machine then rejoins empty, as no member."""
+    """Follow docs/operating/replace-a-machine.md twice. Each old machine then rejoins empty, as no member."""
     cluster, workload = target.cluster, target.workload
     while len(members := cluster.list_quorum_nodes()) > MIN_MEMBER_COUNT:
         await change_membership(target, members[-1], is_added=False)

@@ -8,6 +8,7 @@ import pytest
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[1]
 PACKAGE_DIRECTORY = REPOSITORY_DIRECTORY / "src" / "expunge"
 JOURNAL_DIRECTORY = REPOSITORY_DIRECTORY / "journal"
+MAX_PAGE_BYTES = 8000
 PAGES = sorted(
     str(path.relative_to(REPOSITORY_DIRECTORY))
     for pattern in ("*.md", "docs/**/*.md", "benchmarks/*.md", "faults/*.md", "journal/**/*.md")
@@ -72,11 +73,25 @@ def test_documents_that_the_source_names_exist():
 def test_missing_targets_are_detected():
     text = "`control/absent.py`, `control/erasure/purge.py`, tests/conftest.py::test_absent and `docs/absent.md`."
     assert list_missing_paths(text) == ["control/absent.py", "tests/conftest.py::test_absent", "docs/absent.md"]
-    assert not is_valid_link(REPOSITORY_DIRECTORY / "README.md", "docs/reference.md#absent")
+    assert not is_valid_link(REPOSITORY_DIRECTORY / "README.md", "docs/README.md#absent")
 
 
-@pytest.mark.parametrize("directory", ["docs/", "journal/"])
-def test_index_links_to_every_page(directory):
-    index = (REPOSITORY_DIRECTORY / directory / "README.md").read_text()
-    names = [page.removeprefix(directory) for page in PAGES if page.startswith(directory) and "/commands/" not in page]
-    assert [name for name in names if f"({name})" not in index] == ["README.md"]
+@pytest.mark.parametrize(
+    ("index_page", "pattern"),
+    [
+        ("docs/README.md", "*/*.md"),
+        ("docs/reference/commands.md", "commands/*.md"),
+        ("docs/operating/runbooks.md", "runbooks/*.md"),
+        ("journal/README.md", "*/*.md"),
+    ],
+)
+def test_index_links_to_every_page(index_page, pattern):
+    path = REPOSITORY_DIRECTORY / index_page
+    names, index = [str(page.relative_to(path.parent)) for page in path.parent.glob(pattern)], path.read_text()
+    assert names
+    assert [name for name in names if f"({name})" not in index] == []
+
+
+def test_pages_of_the_manual_are_short():
+    sizes = {page: (REPOSITORY_DIRECTORY / page).stat().st_size for page in PAGES if page.startswith("docs/")}
+    assert {page: size for page, size in sizes.items() if size > MAX_PAGE_BYTES} == {}

@@ -1,4 +1,4 @@
-"""Public labelled text, read from files that the user has downloaded. docs/accuracy.md has the sources and credits."""
+"""Public labelled text, from files that the user has downloaded. docs/reference/accuracy.md credits the sources."""
 
 import email
 import html

@@ -1,5 +1,5 @@
 # Every gateway reports the whole cluster's state, so `max without (instance)` gives one alert for each cluster.
-# docs/operations.md says what each alert means and what to do.
+# docs/operating/alerts.md says what each alert means and what to do.
 
 groups:
   # Every problem above a notice raises an alert: one of these, or the one below that covers its code.

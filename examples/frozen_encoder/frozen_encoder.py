@@ -1,4 +1,6 @@
-"""A frozen public text encoder in front of Expunge, which trains a small head for each shard. See docs/models.md.
+"""A frozen public text encoder in front of Expunge, which trains a small head for each shard.
+
+See docs/guides/frozen-encoder.md.
 
     pip install sentence-transformers
     expunge up --config examples/frozen_encoder/expunge.toml

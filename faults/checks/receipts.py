@@ -19,7 +19,7 @@ from faults.checks.erasures import MatchBounds, can_lack_counts
 from faults.checks.facts import CLOCK_TOLERANCE_SECONDS, Facts, Violation
 from faults.history import PublicKey, ReceiptCall, StatusCall
 
-# The table of docs/privacy.md.
+# The table of docs/guides/receipts.md.
 _EXCLUDING_REASONS = ("after_first_clean_version", "shard_retrained", "shard_not_voting")
 
 
@@ -92,7 +92,7 @@ class ReceiptChecker:
                 yield "id"
 
     def _has_valid_signature(self, call: ReceiptCall) -> bool:
-        """Verify as "To verify without Expunge" in docs/privacy.md does."""
+        """Verify as "To verify without Expunge" in docs/guides/verify-a-receipt.md does."""
         (public_key,), signed = self._public_keys, json.loads(call.document)
         message = json.dumps(signed["receipt"], sort_keys=True, separators=(",", ":"), ensure_ascii=False)
         try:

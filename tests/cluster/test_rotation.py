@@ -1,4 +1,4 @@
-"""The runbook of docs/secrets.md."""
+"""The runbook of docs/operating/rotate-secrets.md."""
 
 import shutil
 

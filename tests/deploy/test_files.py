@@ -26,14 +26,14 @@ def test_alert_rules_pass_promtool():
 
 def test_every_alert_fires_in_a_case_and_is_documented():
     names = [rule["alert"] for group in yaml.safe_load(ALERTS_PATH.read_text())["groups"] for rule in group["rules"]]
-    operations_page = (DEPLOY_DIRECTORY.parent / "docs" / "operations.md").read_text()
+    page = (DEPLOY_DIRECTORY.parent / "docs/operating/alerts.md").read_text()
     assert [name for name in names if f'alertname="{name}"' not in CASES_PATH.read_text()] == []
-    assert [name for name in names if f"`{name}`" not in operations_page] == []
+    assert [name for name in names if f"`{name}`" not in page] == []
 
 
 def test_every_problem_code_is_documented():
-    operations_page = (DEPLOY_DIRECTORY.parent / "docs" / "operations.md").read_text()
-    assert [code for code in PROBLEM_SEVERITIES if f"`{code}`" not in operations_page] == []
+    page = (DEPLOY_DIRECTORY.parent / "docs/reference/health.md").read_text()
+    assert [code for code in PROBLEM_SEVERITIES if f"`{code}`" not in page] == []
 
 
 def test_unit_passes_systemd_analyze(tmp_path):

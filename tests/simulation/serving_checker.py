@@ -1,7 +1,8 @@
 """The invariants of leases (I5 to I7), and availability as a promise.
 
-A predictor must answer while it reaches a majority of running grantors, short of the exceptions in docs/guarantees.md.
-No fault of the metadata store, the ledger, the controllers, the stores or the other predictors is one of them.
+A predictor must answer while it reaches a majority of running grantors, short of the exceptions in
+docs/concepts/when-predictions-stop.md. No fault of the metadata store, the ledger, the controllers, the stores or the
+other predictors is one of them.
 """
 
 import math

@@ -1,4 +1,4 @@
-"""The three-machine recipe of docs/deployment.md on loopback: the shipped configuration and the unit's command."""
+"""The recipe of docs/operating/deploy.md on loopback: the shipped configuration and the unit's command."""
 
 import json
 import os

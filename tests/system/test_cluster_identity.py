@@ -97,7 +97,7 @@ class NodeSet:
         return get_json_output(*arguments, "--data-directory", self.directory / self.client_name)
 
     def replace_two_machines(self):
-        """Replace a and b by the steps of docs/quorum.md, which restart no node."""
+        """Replace a and b by the steps of docs/operating/replace-a-machine.md, which restart no node."""
         for old_name, new_name, listed_names in (("a", "d", "bcd"), ("b", "e", "cde")):
             self.start_nodes(new_name, listed_names)
             with self.create_client() as client:

@@ -10,7 +10,7 @@ from expunge.services.store.options import BUFFER_MEMORY_SHARE, CACHE_MEMORY_SHA
 from expunge.services.store.write_behind import RESIDENT_BYTES_PER_CHECKPOINT_BYTE
 from expunge.training.jobs import compute_durable_slice_seconds
 
-# The private memory of a trainer after a wave at full size (docs/performance.md).
+# The private memory of a trainer after a wave at full size (docs/reference/serving-performance.md).
 TRAINER_PROCESS_BYTES = 800 * 1024**2
 
 

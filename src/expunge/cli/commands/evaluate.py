@@ -26,7 +26,7 @@ from expunge.files.readers import read_records
 from expunge.models.metrics import DecisionMetrics, Metrics, compute_decision_metrics, compute_metrics
 from expunge.models.registry import load_model
 
-# Below about this many records in a shard, sharding cost 5% of the accuracy or more (docs/accuracy.md).
+# Below about this many records in a shard, sharding cost 5% of the accuracy or more (docs/guides/evaluate.md).
 MIN_SHARD_RECORD_COUNTS = {"count_weighted": 500, "confidence_weighted": 700}
 DEFAULT_MIN_SHARD_RECORD_COUNT = 12_000
 

@@ -1,7 +1,7 @@
 """The health verdict. The status page, `expunge status`, `--wait-healthy`, the metrics and the alerts only display it.
 
-To add a problem, add its code to PROBLEM_SEVERITIES and to docs/operations.md, and yield `create_problem(...)`: here if
-the fields of `ClusterStatus` imply it, or else in `_list_leader_problems` of `status.py`.
+To add a problem, add its code to PROBLEM_SEVERITIES and to docs/reference/health.md, and yield `create_problem(...)`:
+here if the fields of `ClusterStatus` imply it, or else in `_list_leader_problems` of `status.py`.
 """
 
 import itertools

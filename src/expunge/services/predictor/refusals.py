@@ -20,7 +20,7 @@ INTERVAL_SECONDS = 0.002
 MAX_INTERVAL_SECONDS = 0.05
 # The weight of the earlier intervals in the cost of a request.
 COST_DECAY = 0.9
-# What an HTTP request costs the event loop, without TLS, on the machines of docs/performance.md.
+# What an HTTP request costs the event loop, without TLS, on the machines of docs/reference/serving-performance.md.
 TYPICAL_REQUEST_SECONDS = 20e-6
 OVERLOAD_ERROR = OverloadedError("this predictor is at its capacity; retry at another one, or later")
 
