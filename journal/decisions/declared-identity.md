@@ -66,6 +66,10 @@ first would become `primary`, and `--moved` on the original would then apply the
   with the same addresses in another network, and the cluster stops.
 - "The ledger always has the incarnation." A majority of the ledgers can be emptied under a running leader, which then took its own claim for a
   replacement's. A controller keeps the highest that it has read.
+- "Empty disks without an id are `primary`." A cluster with a configured id keeps running after the key is dropped, because its disks remember it. Once they
+  were emptied, it was founded anew as `primary`, without its erasures. The default id now founds nothing at the location of another id's claim.
+- "A replacement need only read the archive again after its wait." With the `s3` object store, the original also ingests until it is fenced. A replacement
+  that had listed the bucket before had 0 of 22 acknowledged records, so it lists again.
 - "The newest record in the ledger wins." A returning member's record can have a higher rank and a lower incarnation, so the rank starts at the number.
 
 ## Simulation
@@ -74,7 +78,8 @@ first would become `primary`, and `--moved` on the original would then apply the
 claimants, on an archive whose calls are delayed by up to 0.4 s. Three in ten clusters are also cut off or paused for up to 30 s. In 100 seeds, which take
 about 5 s, no acknowledged erasure is lost, no connected cluster holds a lease while it lacks one, no mere start writes a claim, and the highest claim leads.
 Over a fifth of the seeds have two claims with one number. It finds four planted bugs: no wait, a wait without the lease, no check after a write, and a
-check every 20 s. It models the grantors as a delay of 0.6 s, and has no ledger entries. The system tests cover those.
+check every 20 s. In 100 seeds they show 45, 20, 5 and 31 times, and 1,000 seeds of the real code have no violation. With independent pauses alone,
+the third showed about once, and was missed when a change added two calls. A cut-off cluster now often stalls at another's claim. It models the grantors as a delay of 0.6 s, and has no ledger entries. The system tests cover those.
 
 ## What no program can decide
 

@@ -237,6 +237,7 @@ def test_restore_of_a_lost_cluster_needs_the_archive_that_the_backup_names(start
     result = run_expunge(*arguments, "--data-directory", cluster.data_directory, "--skip-archive-check")
     assert result.returncode == 0 and "A ledger archive could not be read" in result.stdout
 
+    shutil.rmtree(tmp_path / "archive")  # The replacement has claimed a new archive, which the mount covers.
     (tmp_path / "unmounted").rename(tmp_path / "archive")
     assert get_json_output(*arguments, "--nodes", 1, "--data-directory", new_directory)["erasure_sequence"] == 1
     assert find_canary(new_directory, "u1") and not find_canary(new_directory, "u0")

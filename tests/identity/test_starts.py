@@ -5,7 +5,8 @@ import socket
 
 import pytest
 
-from expunge.errors import ClusterReplacedError, IdentityConflictError, UnavailableError
+from expunge.cluster.identity import inherit_id_rules
+from expunge.errors import ClusterReplacedError, IdentityConflictError, InvalidInputError, UnavailableError
 from expunge.services.controller.incarnation import ReplacementMonitor, claim_archives
 from expunge.storage.archive.search import find_archives
 from tests.support import identities
@@ -94,6 +95,15 @@ async def test_directory_is_identified_by_its_resolved_path(create_settings, tmp
     (tmp_path / "link").symlink_to(tmp_path / "data")
     original = await start_with_erasure(create_settings(tmp_path / "data"))
     assert await original.take_snapshot(create_settings(tmp_path / "link")).start_cluster() == {"original"}
+
+
+async def test_empty_disks_without_an_id_found_no_cluster_at_the_location_of_another_id(create_settings, tmp_path):
+    await start_with_erasure(create_settings("abc", cluster_id="production"))
+    await check_refusal(Disks(create_settings("abc")), tmp_path)
+    with pytest.raises(InvalidInputError, match='id = "production"'):
+        await inherit_id_rules(create_settings("abc"), ())
+    assert await Disks(create_settings("abc", cluster_id="production")).start_cluster() == {"original"}
+    assert await Disks(create_settings("abc", cluster_keys={"id": "primary"})).start_cluster() == set()
 
 
 async def test_ledger_of_another_cluster_id_is_refused(create_settings, tmp_path):

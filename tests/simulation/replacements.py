@@ -94,16 +94,21 @@ class SimulatedCluster:
         self.is_cut_off = run.random.random() < 0.3
         self.erasure_ids, self.acknowledgment_time, self.incarnation = set(), None, None
         self.start_time = self.lease_end_time = None
-        self.claim_keys = set()
+        self.claim_keys, self._stall_end_time = set(), 0
 
     def record_claim(self, key):
         if self._mode == "start":
             raise ViolationError("fenced by a start", f"{self.hosts} has written {key}")
+        # A replacement is likeliest while its original is unreachable, perhaps for longer than the wait.
+        for other in self._run.clusters if key not in self.claim_keys and get_time() < FAULT_SECONDS else ():
+            if other is not self and other.is_cut_off and self._run.random.random() < 0.5:
+                other._stall_end_time = self._run.random.uniform(get_time(), FAULT_SECONDS)
         self.claim_keys.add(key)
 
     async def delay_call(self):
         generator = self._run.random
         await asyncio.sleep(generator.uniform(0, MAX_CALL_SECONDS / 2) * generator.choice([0.05, 0.05, 1]))
+        await asyncio.sleep(max(self._stall_end_time - get_time(), 0))
         if self.is_cut_off and get_time() < FAULT_SECONDS and generator.random() < 0.02:
             if generator.random() < 0.5:
                 raise UnavailableError("the archive did not answer")

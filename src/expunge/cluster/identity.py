@@ -16,7 +16,7 @@ from expunge.storage.archive.claims import create_replaced_error
 from expunge.storage.archive.ledger_archive import IdRules, ShardLayout
 from expunge.storage.archive.location import create_claim, create_directory_location, describe_other_location
 from expunge.storage.archive.records import create_archive_record
-from expunge.storage.archive.search import UNKNOWN_ID_RULES_MESSAGE, describe_conflict, find_archive
+from expunge.storage.archive.search import UNKNOWN_ID_RULES_MESSAGE, check_default_id, describe_conflict, find_archive
 
 # An existing directory starts without its archive, and its health then names the fault.
 ARCHIVE_TIMEOUT_SECONDS = 2
@@ -83,7 +83,8 @@ async def inherit_id_rules(settings: ProcessSettings, omitted_keys: Collection[s
         return config
     is_type_omitted = "ensemble.user_id_type" in omitted_keys
     try:
-        archive = await find_archive(settings, record)
+        if (archive := await find_archive(settings, record)) is None:
+            await check_default_id(settings)
     except IdentityConflictError as error:
         raise InvalidInputError(str(error)) from error
     except UnavailableError as error:

@@ -12,7 +12,7 @@ from expunge.services.controller.archive_client import ArchiveClient
 from expunge.storage.archive.claims import CHECK_PAUSE_SECONDS, create_replaced_error, take_over
 from expunge.storage.archive.ledger_archive import LedgerArchive
 from expunge.storage.archive.location import create_claim, describe_other_location
-from expunge.storage.archive.search import ArchiveSearch, find_archive
+from expunge.storage.archive.search import ArchiveSearch, check_default_id, find_archive
 from expunge.storage.ledger.protocol import create_item
 
 
@@ -39,11 +39,13 @@ async def claim_archives(client: ArchiveClient, search: ArchiveSearch, is_at_res
     # A first incarnation fences nothing, so it needs no claim in a previous location, and may get its own later.
     is_first = claim.incarnation.number == 1
     try:
+        if stored is None:
+            await check_default_id(settings)
         archives = [await client.open_archive(), *([] if is_first else search.list_last_archives())]
         for archive in archives:
             await archive.write_link()
         await take_over([archive.claims for archive in archives], claim)
-    except ClusterReplacedError:
+    except (ClusterReplacedError, IdentityConflictError):
         raise
     except UnavailableError:
         if not (is_first and settings.skips_archive_check):

@@ -23,7 +23,7 @@ from expunge.storage.archive.location import create_claim
 from expunge.storage.archive.records import describe_location, get_shard_layout, open_files
 
 # No cluster id starts with "_".
-_LINKS_DIRECTORY = "_links"
+LINKS_DIRECTORY = "_links"
 _NO_ARCHIVE_ID = "none"
 
 
@@ -53,11 +53,11 @@ class OldArchive(LedgerArchive):
         return await super().read_layout() or self.link.layout
 
     async def write_link(self) -> int:
-        if self._cluster_id in await self._key_files.list_names(_LINKS_DIRECTORY):
+        if self._cluster_id in await self._key_files.list_names(LINKS_DIRECTORY):
             return 0
         await self.write_layout(await self.read_layout())
-        await self._key_files.create_directory(_LINKS_DIRECTORY)
-        await self._key_files.write_file(f"{_LINKS_DIRECTORY}/{self._cluster_id}", msgspec.json.encode(self.link))
+        await self._key_files.create_directory(LINKS_DIRECTORY)
+        await self._key_files.write_file(f"{LINKS_DIRECTORY}/{self._cluster_id}", msgspec.json.encode(self.link))
         return 1
 
 
@@ -105,8 +105,8 @@ async def _find_named_archive(archives: list[OldArchive], record: ArchiveRecord)
 
 
 async def _read_links(files: ArchiveFiles) -> dict[str, _ArchiveLink]:
-    names = await files.list_names(_LINKS_DIRECTORY)
-    return {name: await read_json(files, f"{_LINKS_DIRECTORY}/{name}", _ArchiveLink) for name in names}
+    names = await files.list_names(LINKS_DIRECTORY)
+    return {name: await read_json(files, f"{LINKS_DIRECTORY}/{name}", _ArchiveLink) for name in names}
 
 
 async def _list_archives(settings: ProcessSettings, record: ArchiveRecord) -> list[OldArchive]:

@@ -10,11 +10,12 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import asdict, replace
 
-from expunge.config import Config, ProcessSettings
+from expunge.config import DEFAULT_CLUSTER_ID, Config, ProcessSettings
 from expunge.errors import IdentityConflictError, UnavailableError
-from expunge.identity.claims import Claim
+from expunge.identity.claims import Claim, Incarnation, judge_claim
 from expunge.storage.archive.ledger_archive import ArchiveRecord, LedgerArchive
-from expunge.storage.archive.old_archives import find_named_archive, find_old_archive
+from expunge.storage.archive.location import create_claim
+from expunge.storage.archive.old_archives import LINKS_DIRECTORY, find_named_archive, find_old_archive
 from expunge.storage.archive.records import (
     NO_LOCATION,
     create_archive_record,
@@ -26,6 +27,8 @@ from expunge.storage.archive.records import (
     open_files,
 )
 
+# Beside the archives of a tombstone key. It has an empty file for each, because a bucket lists no directories.
+_IDS_DIRECTORY = "_ids"
 ABSENT_ARCHIVE_MESSAGE = "this cluster's archive is not there; is the directory mounted?"
 UNKNOWN_ID_RULES_MESSAGE = (
     "the ledger archive has erasures, and not the id rules with which they match: set [ensemble] user_id_type to the"
@@ -79,9 +82,30 @@ async def create_archive(settings: ProcessSettings) -> LedgerArchive:
     """Return the archive at the configured location, which is created if it is absent."""
     record = create_archive_record(settings)
     if (archive := await find_archive(settings, record)) is None:
-        archive = LedgerArchive(open_files(settings, record), settings.cluster_id)
+        files = open_files(settings, record)
+        await files.create_directory(_IDS_DIRECTORY)
+        await files.write_file(f"{_IDS_DIRECTORY}/{settings.cluster_id}", b"")
+        archive = LedgerArchive(files, settings.cluster_id)
         await archive.create_directory()
     return archive
+
+
+async def check_default_id(settings: ProcessSettings) -> None:
+    """Call this before founding a cluster. Raise IdentityConflictError if it may be another id's, with empty disks."""
+    if settings.config.cluster.id or settings.cluster_id != DEFAULT_CLUSTER_ID:
+        return
+    record = create_archive_record(settings)
+    files = open_files(settings, record)
+    cluster_ids = {*await files.list_names(_IDS_DIRECTORY), *await files.list_names(LINKS_DIRECTORY)}
+    for cluster_id in sorted(cluster_ids - {DEFAULT_CLUSTER_ID}):
+        other_settings = replace(settings, cluster_id=cluster_id)
+        archive = await find_archive(other_settings, record)
+        claim = await archive.read_claim() if archive else None
+        if claim and judge_claim(create_claim(other_settings, Incarnation()), claim).permits_writes:
+            raise IdentityConflictError(
+                f'the cluster "{cluster_id}" last ran at this location. To continue it with its erasures, set [cluster]'
+                f' id = "{cluster_id}". For a new cluster, set id = "{DEFAULT_CLUSTER_ID}"'
+            )
 
 
 def relocate_record(record: ArchiveRecord, target: ArchiveRecord) -> ArchiveRecord:
