@@ -44,7 +44,8 @@ class ModelFingerprint(Struct, frozen=True, array_like=True):
     file_digests: tuple[tuple[str, bytes], ...]
     # The logits of the probe inputs, as little-endian float64. Empty if two runs in one process differ.
     probe_logits: bytes
-    # The digest of the state after training on the probe inputs. Empty if two runs differ, and in a predictor.
+    # The digest of results that depend on the initial state: in a trainer, the state after training on the probe
+    # inputs, and in a predictor, their logits under the initial weights. Empty if two runs differ.
     state_digest: bytes = b""
 
 
