@@ -16,6 +16,11 @@ A plug-in loads pretrained weights that Expunge knew nothing about. After the fi
 | Logits after training on the probes | A predictor would have to train, perhaps without the device |
 | **Logits under synthetic weights** | They depend only on `compute_logits` and what it has loaded |
 | **The state after one probe slice**, for trainers | Covers a base that only `create_state` reads. It is the warm-up too |
+| **Logits under the initial weights with their zeros filled**, for predictors | Added after a trial with MiniLM in a full fine-tune: under synthetic weights a shorter truncation changed a logit by only 6e-6, which a deeper model would round away |
+
+The last two depend on the initial state, which an unseeded constructor varies between processes. They are not compared for a plug-in that has failed the
+conformance checks, because it could otherwise never retrain. With LoRA, scaling one frozen matrix by 1.001 moved a synthetic logit by 1.8e-4. A probe of MiniLM
+takes 0.13 to 0.24 CPU-seconds, and a trainer's fingerprint about 2.
 
 Synthetic floats are multiples of 1/64, so a fixed-point model stays exact on any CPU. They come from BLAKE3, because NumPy does not promise its
 generators' streams. Each probe runs twice, and a result that one process cannot repeat pins nothing: otherwise a model that

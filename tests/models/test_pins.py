@@ -47,10 +47,11 @@ class RecordingModel(ByteModel):
         return np.zeros(count_inputs(inputs))
 
 
-@pytest.mark.parametrize(("feature_count", "expected_digest"), [(0, "ae1a6087a8325d1d"), (7, "0456e2f28f014255")])
+@pytest.mark.parametrize(("feature_count", "expected_digest"), [(0, "54889e1f649fd2a7"), (7, "775d69a0e7337a0b")])
 def test_probes_are_those_of_the_stored_pins(feature_count, expected_digest):
     model = RecordingModel()
-    compute_fingerprint(TrainingSpecification(EnsembleConfig(feature_count=feature_count)), model, "training")
+    for role in ("training", "serving"):
+        compute_fingerprint(TrainingSpecification(EnsembleConfig(feature_count=feature_count)), model, role)
     assert model.hasher.hexdigest(8) == expected_digest
 
 
@@ -71,20 +72,15 @@ def create_fingerprint(model_class, base_path, base, role):
     return compute_fingerprint(specification, model_class(specification), role)
 
 
-@pytest.mark.parametrize(
-    ("model_class", "role", "is_refused"),
-    [
-        (UndeclaredBaseModel, "serving", True),
-        (UndeclaredBaseModel, "training", True),
-        (InitializedModel, "serving", False),
-        (InitializedModel, "training", True),
-    ],
-)
-def test_other_base_is_refused_in_the_roles_whose_results_it_changes(tmp_path, model_class, role, is_refused):
+@pytest.mark.parametrize("model_class", [UndeclaredBaseModel, InitializedModel])
+@pytest.mark.parametrize("role", ["training", "serving"])
+def test_other_base_is_refused(tmp_path, model_class, role):
     first, same, other = (create_fingerprint(model_class, tmp_path / "base", base, role) for base in (2, 2, 2 + 1e-12))
     ensemble = add_pin(UNPINNED, role, first)
     assert find_pin_error(ensemble, role, same) is None
-    assert bool(find_pin_error(ensemble, role, other)) == is_refused
+    assert find_pin_error(ensemble, role, other)
+    is_refused = bool(find_pin_error(replace(ensemble, check_error="(repeated_run)"), role, other))
+    assert is_refused == (model_class is UndeclaredBaseModel)
     assert add_pin(ensemble, role, other) == ensemble
 
 

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from expunge.catalog import EnsembleDefinition
 from expunge.config import ModelConfig
+from expunge.models.fingerprints import compute_fingerprint
 from expunge.models.logistic import LogisticModel
 from expunge.protocol import MAX_ENDING_JOBS, FailJob, FinishShardJob
 from expunge.services.trainer import plug_in_runner, server
@@ -197,6 +198,32 @@ class LargeModel(ByteModel):
 
     def export_weights(self, state):
         return {name: state[name].copy() for name in ("weights", "history")}
+
+
+class RandomHeadModel(ByteModel):
+    """Its initial state is the same within an instance, and differs between processes."""
+
+    def __init__(self, specification):
+        self.head = np.random.default_rng().random(256)
+
+    def create_state(self):
+        return super().create_state() | {"weights": self.head.copy()}
+
+
+async def test_plug_in_whose_processes_all_differ_trains_once_its_checks_have_failed(monkeypatch):
+    monkeypatch.setattr(plug_in_runner, "START_RETRY_SECONDS", 0)
+    specification = replace(ONE_SHARD, model=ModelConfig(f"{__name__}:RandomHeadModel"))
+    async with run_trainer() as cluster:
+        pin = compute_fingerprint(specification, RandomHeadModel(specification), "training")
+        ensemble = cluster.ensembles[1] = EnsembleDefinition(1, "next", specification, training_pin=pin)
+        await cluster.assign_jobs(create_job(cluster, 1, specification))
+        assert "differs from the pin" in (await cluster.reports.get()).message
+        cluster.unchecked_ensemble = ensemble
+        check_error = (await cluster.reports.get()).error
+        assert "(repeated_run)" in check_error
+        cluster.unchecked_ensemble, cluster.ensembles[1] = None, replace(ensemble, check_error=check_error)
+        await cluster.assign_jobs(create_job(cluster, 1, specification))
+        assert isinstance(await cluster.reports.get(), FinishShardJob)
 
 
 class IncrementalModel(LogisticModel):

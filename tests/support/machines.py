@@ -19,9 +19,9 @@ import psutil
 from expunge import Client
 from expunge.cluster.credentials import read_secrets
 from expunge.cluster.ports import reserve_ports
-from expunge.cluster.process_group import ProcessGroup
 from expunge.cluster.temporary import EXPUNGE_COMMAND
 from expunge.config import PORTS_PER_NODE, NodeConfig
+from expunge.services.process_group import ProcessGroup
 from faults.cluster import get_process_label
 from tests.support.commands import get_json_output
 from tests.support.system import MODEL_TABLE, SHARD_COUNT, HttpReply

@@ -11,12 +11,12 @@ from expunge import Client
 from expunge.cluster.credentials import generate_secrets, write_secrets
 from expunge.cluster.deployment import resolve_local_deployment
 from expunge.cluster.ports import reserve_ports
-from expunge.cluster.process_group import ProcessGroup
 from expunge.cluster.temporary import EXPUNGE_COMMAND, TEMPORARY_ARCHIVE_NAME, TemporaryCluster
 from expunge.config import S3Config
 from expunge.errors import ExpungeError, InvariantError, UnavailableError
 from expunge.protocol import GetLedgerHead
 from expunge.services.leader_client import LeaderClient
+from expunge.services.process_group import ProcessGroup
 from expunge.storage.objects.restore_files import RESTORE_MARKER_FILE_NAME
 from expunge.transport.rpc import RpcPool
 from faults.cluster import read_prefix_name

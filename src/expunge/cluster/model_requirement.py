@@ -11,7 +11,7 @@ import logging
 
 from msgspec.structs import replace
 
-from expunge.catalog import DEFAULT_ENSEMBLE_ID, create_built_in_specification
+from expunge.catalog import DEFAULT_ENSEMBLE_ID, create_built_in_specification, is_plug_in
 from expunge.cluster.deployment import Deployment, check_stored_model_version, read_model_version, store_deployment
 from expunge.cluster.launcher import Launcher
 from expunge.cluster.preparation import prepare_model
@@ -34,7 +34,7 @@ def prepare_deployment(
         model = prepare_model(specification, launcher)
         check_stored_model_version(deployment, model.version)
     except InvalidInputError as error:
-        if ":" not in specification.model.name or (is_new_cluster and not deployment.is_restoring):
+        if not is_plug_in(specification) or (is_new_cluster and not deployment.is_restoring):
             raise
         deployment = dataclasses.replace(deployment, model_error="", missing_model_error=str(error))
         if is_joining:

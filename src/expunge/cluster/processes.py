@@ -13,7 +13,7 @@ from typing import BinaryIO
 
 import msgspec
 
-from expunge.catalog import create_built_in_specification
+from expunge.catalog import create_built_in_specification, is_plug_in
 from expunge.cluster.deployment import Deployment
 from expunge.cluster.files import create_private_directory, open_private
 from expunge.cluster.fork_server import Launch, Preload
@@ -40,7 +40,7 @@ def create_launcher(deployment: Deployment) -> Launcher:
 def get_kernel_specification(config: Config) -> TrainingSpecification:
     """Return the specification whose kernels a process loads before it forks, which is never that of a plug-in."""
     specification = config.get_specification()
-    return create_built_in_specification(specification) if ":" in specification.model.name else specification
+    return create_built_in_specification(specification) if is_plug_in(specification) else specification
 
 
 class SupervisedProcess(ABC):

@@ -16,7 +16,7 @@ from secrets import token_hex
 
 from msgspec.structs import replace
 
-from expunge.catalog import EnsembleDefinition
+from expunge.catalog import EnsembleDefinition, is_plug_in
 from expunge.cluster.credentials import generate_secrets
 from expunge.cluster.files import write_private_file
 from expunge.cluster.fork_server import freeze_objects, set_process_label
@@ -65,7 +65,7 @@ def _prepare_kernels(settings: ProcessSettings, ensembles: Sequence[EnsembleDefi
     for ensemble in ensembles:
         specification = ensemble.specification
         # A plug-in may start threads or open a GPU, neither of which survives a fork, so only the slots load it.
-        model = prepare_model(specification) if ":" in specification.model.name else load_model(specification)
+        model = prepare_model(specification) if is_plug_in(specification) else load_model(specification)
         check_model_version(ensemble, create_identity(settings), model.version)
     compile_kernels(get_kernel_specification(settings.config))
 

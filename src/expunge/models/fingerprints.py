@@ -3,6 +3,7 @@
 Ensembles store the results (`pins.py`), so the probe inputs and the probe weights must never change.
 """
 
+import contextlib
 import hashlib
 import mmap
 import os
@@ -44,22 +45,14 @@ class ModelProbe:
         ]
 
     def compute_logits(self) -> bytes:
-        """A plug-in may refuse the synthetic weights. That result is NaN, and is compared like any other."""
-        logits = np.full((len(self._weight_sets), len(_PROBE_TEXTS)), np.nan, "<f8")
-        for index, weights in enumerate(self._weight_sets):
-            try:
-                with np.errstate(all="ignore"):
-                    logits[index] = self._model.compute_logits(weights, _create_probe_inputs(self._feature_count))
-            except Exception:
-                continue
-        logits[np.isnan(logits)] = np.nan  # NaN has many encodings.
-        return logits.tobytes()
+        return b"".join(_compute_probe_logits(self._model, item, self._feature_count) for item in self._weight_sets)
 
 
 def compute_fingerprint(specification: TrainingSpecification, model: Model, role: PinRole) -> ModelFingerprint:
     """A result that two runs do not reproduce is left empty. The conformance checks report such a model."""
     logits = {ModelProbe(specification, model).compute_logits() for _ in range(2)}
-    digests = {_compute_state_digest(specification, model) for _ in range(2)} if role == "training" else set()
+    compute_digest = _compute_state_digest if role == "training" else _compute_initial_logits_digest
+    digests = {compute_digest(specification, model) for _ in range(2)}
     return ModelFingerprint(
         describe_environment(model),
         compute_file_digests(model),
@@ -127,6 +120,24 @@ def _compute_state_digest(specification: TrainingSpecification, model: Model) ->
     except Exception:
         return blake3(compute_weights_digest(state)).digest()
     return compute_weights_digest(state)
+
+
+def _compute_initial_logits_digest(specification: TrainingSpecification, model: Model) -> bytes:
+    """Synthetic weights attenuate the inputs in each layer of a deep model, and pretrained ones do not."""
+    weights = {
+        name: np.where(array == 0, _create_probe_array(name, array, True), array)
+        for name, array in model.export_weights(model.create_state()).items()
+    }
+    return blake3(_compute_probe_logits(model, _copy_aligned(weights), specification.ensemble.feature_count)).digest()
+
+
+def _compute_probe_logits(model: Model, weights: Weights, feature_count: int) -> bytes:
+    """A plug-in may refuse the inputs or the weights. That result is NaN, and is compared like any other."""
+    logits = np.full(len(_PROBE_TEXTS), np.nan, "<f8")
+    with contextlib.suppress(Exception), np.errstate(all="ignore"):
+        logits[:] = model.compute_logits(weights, _create_probe_inputs(feature_count))
+    logits[np.isnan(logits)] = np.nan  # NaN has many encodings.
+    return logits.tobytes()
 
 
 def _create_probe_inputs(feature_count: int) -> Inputs:

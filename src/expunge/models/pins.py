@@ -36,7 +36,7 @@ def find_pin_error(ensemble: EnsembleDefinition, role: PinRole, fingerprint: Mod
                 f" to {digest.hex()}. Restore the file, or create an ensemble for the new one"
             )
     pin = get_pin(ensemble, role)
-    if pin is None or (difference := _describe_probe_difference(pin, fingerprint)) is None:
+    if pin is None or (difference := _describe_probe_difference(ensemble, pin, fingerprint)) is None:
         return None
     if pin.environment == fingerprint.environment:
         advice = "Restore the code and the files that the plug-in loads, or create an ensemble for the new ones"
@@ -45,13 +45,16 @@ def find_pin_error(ensemble: EnsembleDefinition, role: PinRole, fingerprint: Mod
     return f"the plug-in differs from the pin of ensemble {ensemble.name}: {difference}. {advice}"
 
 
-def _describe_probe_difference(pin: ModelFingerprint, fingerprint: ModelFingerprint) -> str | None:
+def _describe_probe_difference(
+    ensemble: EnsembleDefinition, pin: ModelFingerprint, fingerprint: ModelFingerprint
+) -> str | None:
     if pin.probe_logits not in (b"", fingerprint.probe_logits):
         if len(pin.probe_logits) != len(fingerprint.probe_logits):
             return "two runs give the probe inputs different logits"
         expected, actual = (np.frombuffer(item.probe_logits, "<f8") for item in (pin, fingerprint))
         with np.errstate(invalid="ignore"):
             return f"the logits of the probe inputs differ by up to {np.fmax.reduce(np.abs(actual - expected)):.2g}"
-    if pin.state_digest not in (b"", fingerprint.state_digest):
-        return "training on the probe inputs gives another state"
+    # A plug-in that fails the conformance checks may have another initial state in each process.
+    if not ensemble.check_error and pin.state_digest not in (b"", fingerprint.state_digest):
+        return "the probe inputs differ in their results from the initial state"
     return None

@@ -66,6 +66,14 @@ class PlugInRunner:
 
     async def get_process(self, ensemble: EnsembleDefinition) -> tuple[PlugInProcess, LoadedModel]:
         """Return a process that matches the version and the pins of `ensemble`, or raise ExpungeError."""
+        process, model, ensemble = await self.propose_pin(ensemble)
+        if error := find_pin_error(ensemble, "training", model.fingerprint):
+            self._end_failed_process(process)  # The next process loads the files again.
+            raise UnusableModelError(error)
+        return process, model
+
+    async def propose_pin(self, ensemble: EnsembleDefinition) -> tuple[PlugInProcess, LoadedModel, EnsembleDefinition]:
+        """Return a process with the version of `ensemble`, and the definition once its fingerprint is reported."""
         if (
             self._load.done()
             and not self._process.is_running()
@@ -77,10 +85,7 @@ class PlugInRunner:
             raise type(model)(str(model))
         if add_pin(ensemble, "training", model.fingerprint) != ensemble:
             ensemble = await self._leader.call(PinModel(ensemble.id, "training", model.fingerprint))
-        if error := find_pin_error(ensemble, "training", model.fingerprint):
-            self._end_failed_process(process)  # The next process loads the files again.
-            raise UnusableModelError(error)
-        return process, model
+        return process, model, ensemble
 
     def _create_process(self) -> None:
         self._process = PlugInProcess()
@@ -161,7 +166,8 @@ async def check_plug_in(ensemble: EnsembleDefinition, identity: ClusterIdentity,
     while True:
         try:
             with contextlib.closing(PlugInRunner(ensemble, identity, leader)) as runner:
-                process, _ = await runner.get_process(ensemble)
+                # It need not match the pin, since the checks may find that no two processes do.
+                process, _, _ = await runner.propose_pin(ensemble)
                 try:
                     check_error = await process.call_in_thread("check_model")
                 except PlugInError as error:
