@@ -42,3 +42,7 @@ a few valid rows, or keep the misread ones.
 Requiring the flag for every number of ten digits was the alternative. It is more predictable, but breaks every program with Unix seconds at the upgrade. Of 100,000 random seconds in each year,
 3.9% are ambiguous in 2020, 1.6% in 2021, 1.4% in 2023, 4.0% in 2024, 5.5% in 2027 and 5.4% in 2030, and none in 2022, 2025, 2026, 2028 or 2029. So a recurring import without the flag can pass for years and
 then be refused, which the manual says. Milliseconds and finer units are never ambiguous. See `tests/files/readers/test_compact_dates.py`.
+
+That rule refused nearly every long file of Unix seconds, since one of a few hundred values has both readings. Such a file is not ambiguous: a column has one format, and
+the other values are no dates. The flag is now needed only if at least a quarter of the file's numbers have both readings. A single value that is no compact date does not decide,
+because it may be a typing error. Only a file that has an ambiguous value is read a second time.

@@ -70,3 +70,24 @@ def test_compact_dates_of_one_day_or_with_a_typo_or_a_fraction_are_refused(value
 def test_unix_times_within_one_compact_day_are_read_with_the_flag(step_seconds, tmp_path):
     values = range(1501080000, 1501082400, step_seconds)
     assert decode_dates(values, tmp_path, "unix") == [datetime.fromtimestamp(value, UTC) for value in values]
+
+
+@pytest.mark.parametrize("first_value", [1501081842, 1701081842])
+def test_unix_times_of_which_few_are_compact_dates_need_no_flag(first_value, tmp_path):
+    values = range(first_value, first_value - 3 * 10**7, -30_011)
+    assert decode_dates(values, tmp_path) == [datetime.fromtimestamp(value, UTC) for value in values]
+
+
+def test_whole_file_decides_the_format_of_its_numbers(tmp_path):
+    def read_last_date(first_value, last_value):
+        (path := tmp_path / "records.csv").write_text(
+            "user_id,text,label,created_at\n"
+            + "".join(f"u1,{'x' * 60_000},0,{value}\n" for value in [first_value] * 400 + [last_value] * 90)
+        )
+        blocks = list(read_blocks(path, EnsembleConfig(), RecordMapping()))
+        assert len(blocks) > 1
+        return blocks[-1].records["created_at"][-1].as_py()
+
+    assert read_last_date(1706792700, 1501081842) == datetime.fromtimestamp(1501081842, UTC)
+    with pytest.raises(InvalidInputError, match="--date-format"):
+        read_last_date(1501081842, 1706792700)

@@ -1,6 +1,8 @@
 """Converts a column of dates in their usual spellings to UTC timestamps. A date that needs a guess is refused."""
 
+import dataclasses
 import re
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from datetime import UTC, datetime, timedelta
 from decimal import Decimal
@@ -12,6 +14,7 @@ import pyarrow.compute as pc
 
 from expunge.data.records.dates import NULL_SPELLINGS, UNDATED, describe_null_marker, parse_iso_timestamp
 from expunge.data.records.schema import TIMESTAMP_TYPE
+from expunge.files.readers.blocks import ParsedBlock
 from expunge.files.record_mapping import RecordMapping
 
 _EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
@@ -34,6 +37,8 @@ _UNIX_FORMAT = "unix"
 _MONTH, _DAY = "(?:0[1-9]|1[0-2])", "(?:0[1-9]|[12][0-9]|3[01])"
 # A date with a year of two digits, in any usual order, and a time, all without separators.
 _COMPACT_DATE = re.compile(rf"(?:..{_MONTH}{_DAY}|{_DAY}{_MONTH}..|{_MONTH}{_DAY}..)(?:[01].|2[0-3])(?:[0-5].){{1,2}}")
+# Up to one Unix time in 20 is such a date by chance. In a column of such dates, only a typing error is none.
+_MAX_COMPACT_SHARE = 0.25
 # It is a fault of the whole file, because the other numbers of the column have the same format.
 AMBIGUOUS_NUMBER_REASON = (
     f"is both a Unix time and a date without separators; give --date-format {_UNIX_FORMAT}, or a pattern such as"
@@ -53,8 +58,28 @@ class _DateError(ValueError):
     """Its message names the cause, and not the value."""
 
 
-def convert_dates(column: pa.Array, mapping: RecordMapping) -> tuple[pa.Array, dict[int, str]]:
+def has_unix_times(blocks: Iterator[ParsedBlock], field: str) -> bool:
+    """Return whether most numbers of `field` can only be Unix times. A column has one format, so all of them are."""
+    number_count = compact_count = 0
+    for column in (column for block in blocks for column in block.columns.get(field, ())):
+        with suppress(pa.ArrowException):  # The validation reports such a column.
+            texts = pc.utf8_trim_whitespace(column.cast(pa.large_string()))
+            number_count += pc.match_substring_regex(texts, r"^\d{9,}(\.0*)?$").true_count
+            compact_count += pc.match_substring_regex(texts, rf"^{_COMPACT_DATE.pattern}(\.0*)?$").true_count
+    return compact_count < _MAX_COMPACT_SHARE * number_count
+
+
+def convert_dates(
+    column: pa.Array, mapping: RecordMapping, are_unix_times: Callable[[], bool | None]
+) -> tuple[pa.Array, dict[int, str]]:
     """Return the timestamps, and the reason for each row index that has an invalid date."""
+    dates, reasons = _convert_texts(column, mapping)
+    if AMBIGUOUS_NUMBER_REASON in reasons.values() and are_unix_times():
+        return _convert_texts(column, dataclasses.replace(mapping, date_format=_UNIX_FORMAT))
+    return dates, reasons
+
+
+def _convert_texts(column: pa.Array, mapping: RecordMapping) -> tuple[pa.Array, dict[int, str]]:
     if pa.types.is_temporal(column.type):
         return column, {}
     texts = pc.utf8_trim_whitespace(column.cast(pa.large_string()))

@@ -41,7 +41,7 @@ from expunge.files.readers.blocks import (
 )
 from expunge.files.readers.columns import ESCAPE_MARKER, ColumnFinder, get_marker_key
 from expunge.files.readers.datasets import list_record_files, read_partition_values
-from expunge.files.readers.dates import AMBIGUOUS_NUMBER_REASON, convert_dates
+from expunge.files.readers.dates import AMBIGUOUS_NUMBER_REASON, convert_dates, has_unix_times
 from expunge.files.readers.deletions import find_deleted_row
 from expunge.files.readers.escapes import remove_escapes
 from expunge.files.readers.exports import is_user_export, read_export_checks
@@ -200,7 +200,7 @@ def _validate_block(
 ) -> RecordBlock:
     _apply_markers(block, mapping)
     errors: RowErrors = {}
-    table = _convert_columns(block, get_record_schema(ensemble), mapping, labels, file_checks, errors)
+    table = _convert_columns(block, get_record_schema(ensemble), mapping, labels, file_checks, scans, errors)
     checked_fields = [] if mapping.verbatim_ids or checks.is_export else list(ID_FIELDS)
     if checked_fields and is_user_export(block, table):
         # Any input can have a file or block of one user, so its user id is still compared with the others.
@@ -263,6 +263,7 @@ def _convert_columns(
     mapping: RecordMapping,
     labels: LabelConverter,
     file_checks: FileChecks,
+    scans: list[IdScan],
     errors: RowErrors,
 ) -> pa.Table:
     """Return the fields of `schema`, not yet validated, and add the rows with an unknown spelling to `errors`."""
@@ -284,7 +285,9 @@ def _convert_columns(
             elif field == "created_at":
                 if "revision" in block.columns and is_string_column(array):
                     arrays[DATE_SPELLING_COLUMN] = array
-                array, reasons = convert_dates(array, mapping)
+                # The file decides alone, since another one may have another format.
+                scan = scans[0] if scans else IdScan(lambda: iter([block]))
+                array, reasons = convert_dates(array, mapping, partial(scan.evaluate_blocks, has_unix_times, field))
             elif field == "features":
                 array = convert_features(columns)
             elif field == "revision" and is_string_column(array):

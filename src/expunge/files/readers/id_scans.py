@@ -1,11 +1,11 @@
-"""Reads the ids of a whole file or input, for a check that one block cannot decide."""
+"""Reads a column of a whole file or input, for a check that one block cannot decide."""
 
 import threading
 from collections.abc import Callable, Iterator
 
 from expunge.files.readers.blocks import ParsedBlock
 
-# It gets all blocks and an id field.
+# It gets all blocks and a record field.
 ScanFunction = Callable[[Iterator[ParsedBlock], str], bool | None]
 
 
