@@ -86,7 +86,7 @@ def test_whole_file_decides_the_format_of_its_numbers(tmp_path):
         )
         blocks = list(read_blocks(path, EnsembleConfig(), RecordMapping()))
         assert len(blocks) > 1
-        return blocks[-1].records["created_at"][-1].as_py()
+        return [date for block in blocks for date in block.records["created_at"].to_pylist()][-1]
 
     assert read_last_date(1706792700, 1501081842) == datetime.fromtimestamp(1501081842, UTC)
     with pytest.raises(InvalidInputError, match="--date-format"):
