@@ -2,6 +2,8 @@
 
 CI must take under 15 minutes on 32 cores. After ensembles, workers, revisions and the new restore, the tests alone took 20.
 
+This entry has two parts: the work towards that limit and, [below](#under-10-minutes), that for 0.8.0.
+
 ## Runs
 
 Each row is one run, on a later commit than the row before, with other work on the machine. So the rows do not isolate what each
@@ -41,3 +43,60 @@ Most failures were fakes and expectations that a feature had outdated. Four depe
 | A quorum change never finished | The test's kill missed an etcd member that had just started, and also killed the guard that would have ended it | It kills the process group |
 
 The first guess for `purged_at` was a slow commit. The history refuted it: a later state change had been reported before the snapshot.
+
+## Under 10 minutes
+
+By 0.7.0 the suite had twice as many tests, and CI took 17 to 23 minutes. Most of the CPU time went into starting processes.
+
+### What each change gained
+
+| Change | Before | After |
+|---|---|---|
+| [Forking the roles](fork-server.md), and no scan of the socket table: a three-node start | 24 CPU-seconds | 2.6 |
+| No garbage collection while the fork server imports | 1.9 CPU-seconds for each supervisor | 1.4 |
+| An explicit refusal instead of the SDK's timeout, in four restore tests | 40 s each | 10 s, the gateway's own wait |
+| The examples' packages are installed without bytecode (the second figure is from a quieter machine) | 163 CPU-seconds | 92 |
+| A higher collection threshold in the tests: 15 simulation seeds, twice | 4.8 and 4.3 CPU-seconds | 4.7 and 3.9 |
+
+These were not measured alone:
+
+- One worker for each core, instead of one for two. A cluster test now uses about half a core, since it mostly waits for timeouts.
+- The tests run at nice 15. Trainers run at nice 19, and so got a 68th of the share of any other test's process on a saturated machine. One
+  benchmark's build made no progress for that reason. Nice 19 would make the test of the trainers' priority vacuous.
+- `tests/durations.json` lists every file, so that the tests of a new one start early. Two unlisted tests of 120 s had started last.
+- pytest-xdist gives each worker two units at the start. The second is now a short one, or two tests of 200 s could queue on one worker.
+
+Two changes cost time. The three planted bugs that were run by hand are now in CI: two wait for the checker's 180 s, and start first.
+`start_cluster` waits for a leader, the trainers and the leases, which adds 0.2 s with SQLite and 1 to 2 s with etcd.
+
+### What was rejected
+
+| Idea | Why not |
+|---|---|
+| Waiting in `start_cluster` until the health has no `new_leader` | That notice lasts a fixed 3 s. The fixture compares the reports with the supervisor's processes instead. |
+| A shorter `RECOVERY_TIMEOUT_SECONDS` for the two slow planted bugs | It would no longer show that the shipped checker finds them. |
+| One fork server for all clusters of a test worker | It could save a quarter of the CPU time, but the tests would no longer start a node as a user does. |
+| Faster simulations | Their profile is flat: no function has 4% of the time. |
+| Loading fewer kernels in the fork server | By the import times, those that a default cluster does not use take about a tenth of its start. |
+
+### Where the time goes
+
+Of 176 CPU minutes that one run attributed to tests, the simulations took 27, and the upgrades from earlier releases, which do not fork, 10.
+In samples of the processes, fork servers had 25 to 39%, supervisors about 14% and controllers about 11%. The lowest versions take 1.7 CPU
+minutes and the linters 0.3, concurrently with the tests. The installation and the kernels take about 35 s before the first test.
+
+### Races
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| "found no free ports" | The range had 193 blocks of 50 ports, and a cluster reserves five in a row. | A node uses 10 ports, so four share a block. |
+| A worker exits with "Address already in use" | It released its port before its predictor bound it. | [A reservation](../bugs/workers-port-is-taken.md) |
+| A test's server could lose its port in the same way (not seen in these runs) | `find_free_port` closed its socket. | It leaves the port in TIME_WAIT. |
+| "etcd did not stop within 2 s and is killed" (not seen in these runs) | etcd may wait 6 s for a new leader, 8 s for clients and 1 s for peers. | The limit is 16 s. |
+| A start refuses a rollback that a test expects it to repair (not seen in these runs) | The SDK sent a second copy of an ingest that the test held open. | The test sends one plain request. |
+| Version 30000003 instead of 10000007 | By the numbers, two controllers had each reserved a range at the previous start, and the loser's was skipped too. | The test expects the same epoch and scores. |
+| The shard grid is below the window | The faster start left the notice of a new leader on the page. | The test waits until it is gone. |
+| An error in a predictor's log after a rolling restart | A refusal during the founding, first logged with version 1. The test excused only those that began with -1. | It excuses both. |
+
+A sampling thread that walked the main thread's frames found the waits above. It crashed one worker of Python 3.11, and counts every
+call that releases the GIL too often, so it is not in the repository.
