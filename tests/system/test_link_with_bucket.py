@@ -31,7 +31,7 @@ def test_empty_directory_that_takes_the_archive_takes_the_bucket_prefix(tmp_path
             cluster.start()
         cluster.start("--moved")
         cluster.stop()
-        arguments = ["restore", "--from-disks", "--allow-lost-ledger", "--data-directory", link_path]
+        arguments = ["restore", "--from-disks", "--allow-lost-ledger", "--replace", "--data-directory", link_path]
         assert get_json_output(*arguments)["record_count"] > 0
         assert len([key for key in mock_s3.objects.copy() if "-claims/" in key]) == 1
         cluster.start()
