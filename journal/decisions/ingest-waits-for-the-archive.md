@@ -40,3 +40,4 @@ follows before the archive has caught up loses them unreported. Refusing records
 ## Tests
 
 `tests/control/leader/test_archive.py`. The simulation of recoveries excused the ingests of the last 1.5 s, and now requires a report for every one.
+It did not detect a removal of the wait in 500 s of seeds, since the write still starts at once and a stop rarely falls into it. The scripted test does.
