@@ -176,7 +176,6 @@ before the split into subpackages.
 
 ## Open bugs
 
-- [After a loss of checkpoints, a backup can identify a purged user](bugs/backup-lost-checkpoints-identify-purged-user.md)
 - [Behind nginx, an ingest can get 502 while a node is down and no controller leads](bugs/nginx-ingest-gets-502-without-leader.md)
 - [Behind nginx, an ingest without two stores reports a timeout of the gateways](bugs/nginx-ingest-hides-store-loss.md)
 - [Predictions stop if grantors restart while no leader can commit](bugs/serving-restarted-grantors.md)

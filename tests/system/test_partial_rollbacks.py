@@ -217,7 +217,7 @@ def test_restore_merges_the_unread_data_of_an_ensemble_that_was_replaced_since(s
     cluster.stop()
     shutil.rmtree(cluster.data_directory / "node-0")
     survivor.rename(tmp_path / "unmounted")
-    run_restore(cluster, tmp_path / "backup", "--allow-lost-ledger")
+    run_restore(cluster, tmp_path / "backup", "--allow-lost-ledger", "--replace")
     replace_directory(survivor, tmp_path / "unmounted")
     cluster.start()
     with cluster.create_client() as client:
