@@ -40,7 +40,7 @@ These were known only by name, from a branch that is lost. Each now has a test.
 | A damaged ledger is rebuilt from old peers, and skips the consent | Rule 1: the archive supplies the erasure, or the restore needs `--skip-archive-check`. `tests/system/test_replacement_consent.py` |
 | An old member's ledger is skipped although the archive was lost, or lagged | Rule 2 has no exception. `tests/system/test_merge_of_old_ledger.py` |
 | A member that a restore has filled counts as lost in the next | The count of ledgers is gone. `tests/system/test_replacement_consent.py` |
-| A repeated restore applies a rehearsal's ledger | A disk's ledger is read exactly if its records are. Whether a disk belongs to the cluster is a question of identity. |
+| A repeated restore applies a rehearsal's ledger | A disk's ledger is read exactly if its records are. A disk whose ledger names another cluster id is refused. `tests/cluster/test_restore_foreign_ledger.py` |
 | A restore ignores the promotion that only its backup has | Not reproduced after a rollback, an automatic recovery, empty disks or the restore of an earlier backup (`tests/recovery/test_shards.py`). A later change of the ensembles does win over it, by design. |
 
 ## Cost and limits
