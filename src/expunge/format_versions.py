@@ -25,12 +25,13 @@ class Format:
 
 
 # The requests between processes. A process talks only to those of the same version.
-PROTOCOL_VERSION = 7
+PROTOCOL_VERSION = 8
 
 # The leader's state in the metadata store. Version 4 has checksums of the log, and compresses large voter pages.
 # Version 5 has checksums of the served version, and records open ingests and unread disks.
 # Version 6 records the times and cutoffs that the ledger archive has yet to store, and each shard's last reset.
-CONTROL_STATE_FORMAT = Format(6)
+# Version 7 has the pins of plug-ins in the catalog.
+CONTROL_STATE_FORMAT = Format(7)
 # A leader that finds an older control state migrates every shard's objects.
 FIRST_FORMAT_WITH_CURRENT_OBJECTS = 3
 
@@ -46,10 +47,13 @@ LEDGER_ARCHIVE_FORMAT = Format(1)
 # Files that only their own node reads.
 LEDGER_DATABASE_FORMAT = Format(2)
 TOMBSTONE_RUN_FORMAT = Format(2, oldest_version=2)
-CLUSTER_FILE_FORMAT = Format(2)
+# Version 3 has the cluster's id, location and bucket prefix.
+CLUSTER_FILE_FORMAT = Format(3)
 START_COUNTERS_FORMAT = Format(1)
-QUORUM_FILE_FORMAT = Format(2)
+# Version 3 has the incarnation.
+QUORUM_FILE_FORMAT = Format(3)
 
 # The summary of a backup, and the archive files beside it.
-BACKUP_FORMAT = Format(1)
+# Version 2 belongs to a cluster id, by which a restore finds the ledger archive with the later erasures.
+BACKUP_FORMAT = Format(2)
 BACKUP_ARCHIVE_FORMAT = Format(1)

@@ -237,7 +237,7 @@ def test_refused_restore_changes_nothing(start_cluster, tmp_path):
     for name, data, expected_error in [
         ("backup.json", None, "not a complete backup"),
         ("backup.json", summary[:-9], "damaged"),
-        ("backup.json", summary.replace(b'"format_version": 1', b'"format_version": 2'), "format_version=2"),
+        ("backup.json", summary.replace(b'"format_version": 2', b'"format_version": 3'), "format_version=3"),
         ("ledger.archive", b"", "damaged"),
         ("shard-0001.archive", None, "damaged"),
         ("shard-0001.archive", shard[:-1], "damaged"),

@@ -55,8 +55,13 @@ def count_unanswered_checkpoint_reads(cluster, shard_index):
     return sum(len(re.findall(pattern, path.read_text())) for path in paths)
 
 
-@pytest.mark.parametrize("cluster_class", [SingleTrainerCluster, MachineCluster])
-@pytest.mark.parametrize("release", RELEASED_COMMITS)
+@pytest.mark.parametrize(
+    ("release", "cluster_class"),
+    [
+        *((release, SingleTrainerCluster) for release in RELEASED_COMMITS),
+        *((release, MachineCluster) for release in ("0.1.0", "0.2.0", "0.3.0")),
+    ],
+)
 def test_upgrade_keeps_records_erasures_and_checkpoints(tmp_path, release, cluster_class):
     released_directory = extract_released_build(release, tmp_path / "released")
     # A file of 0.1.0 names no model, so the upgraded nodes must take it from the stored specification.
@@ -105,3 +110,10 @@ def test_upgrade_keeps_records_erasures_and_checkpoints(tmp_path, release, clust
             remaining_records = remove_users(create_records(), ["u0", LAST_SLICE_USER_ID])
             assert get_settled_digests(client) == compute_expected_digests(remaining_records)
             assert all(client.audit_shard(index).is_match for index in range(SHARD_COUNT))
+
+        if release == "0.7.0":
+            # It would use another ledger archive, and ignore the claims and the pins.
+            cluster.stop_node("a")
+            environment = {"PYTHONPATH": str(released_directory / "src")}
+            result = run_expunge(*cluster.list_node_arguments("a"), environment=environment)
+            assert result.returncode == 1 and "this release reads 1 through 2" in result.stderr, result.stderr

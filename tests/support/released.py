@@ -14,6 +14,7 @@ RELEASED_COMMITS = {
     "0.1.0": "37dd66a84e82ca24a89fbc1bab1805feb2e8976e",
     "0.2.0": "f3ac7f7a7fc758aeb77c54e9810eaf380a014e74",
     "0.3.0": "92ff6b74a40ec0368f8ebbd6133efdd0c60a026b",
+    "0.7.0": "251309f7afd8e0eff986625e748a89d8a55993fe",
 }
 
 
