@@ -122,7 +122,12 @@ async def test_start_that_exceeds_its_timeout_is_killed_and_repeated_with_more_t
             if not isinstance(report := await cluster.reports.get(), FailJob):
                 break
             messages.append(report.message)
-        assert messages[:2] == [f"the plug-in did not load within {item} s in the train job" for item in (0.01, 0.02)]
+    # The first start precedes the first job's wait, and may time out unseen.
+    expected_messages = [
+        f"the plug-in did not load within {0.01 * 2**index:g} s in the train job" for index in range(20)
+    ]
+    assert len(messages) >= 2
+    assert messages in (expected_messages[: len(messages)], expected_messages[1 : len(messages) + 1])
 
 
 async def test_process_ends_with_its_ensemble_and_with_the_trainer(faults):

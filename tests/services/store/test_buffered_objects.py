@@ -33,6 +33,7 @@ from expunge.storage.objects.io_classes import IoClass
 from expunge.storage.objects.local_objects import LocalObjects, SharedBuffer
 from expunge.storage.objects.protocol import CopySharedBuffer
 from expunge.training.checkpoint_packs import CheckpointWriter
+from expunge.training.training_state import EncodedCheckpoint
 from faults.memory_search import read_shared_buffers
 from tests.support.store_cluster import FAST_OPTIONS, StoreCluster, put_shard, run_store_cluster
 from tests.support.waiting import wait_until_async
@@ -162,7 +163,7 @@ async def test_dropped_pack_leaves_the_trainer_without_a_garbage_collection(tmp_
 
     def write_checkpoint(access: LocalObjectAccess) -> bool:
         writer = CheckpointWriter(SimpleNamespace(objects=access, create_key=lambda _: KEY), is_droppable=True)
-        writer.append(b"chain", [signature, DATA], is_full=True, is_durable=False)
+        writer.append(b"chain", EncodedCheckpoint([signature, DATA], is_full=True), is_durable=False)
         return not writer.wait_for_entries() and writer.has_dropped_pack
 
     async with run_store_cluster(tmp_path, 3, dataclasses.replace(FAST_OPTIONS, buffer_bytes=0)) as cluster:
