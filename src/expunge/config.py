@@ -146,6 +146,9 @@ class ServingConfig(Section, frozen=True):
     processes_per_node: Annotated[int, Meta(ge=1, le=256)] = 1
     # After SIGTERM, gateways and predictors fail readiness and keep serving for this long.
     drain_seconds: Annotated[float, Meta(ge=0, le=5)] = 0.25
+    # Gateways and predictors close a connection that is idle for this long. A load balancer must close it sooner, or
+    # it may send a request on a connection that is closing. The default is above Google Cloud's 600 s.
+    idle_timeout_seconds: Annotated[float, Meta(ge=1, le=86400)] = 620
     # Lets a new cluster start with a plug-in that fails `check-model`. It is off because such a model can break P3 and
     # P5 (journal/decisions/plug-in-determinism.md). Turn it on while developing a plug-in.
     allow_nonconforming_model: bool = False

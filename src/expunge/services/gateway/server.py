@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import gc
+import math
 import socket
 from collections.abc import Generator
 
@@ -19,7 +20,6 @@ from expunge.services.gateway.monitoring import MonitoringRoutes
 from expunge.services.gateway.routes import CoreRoutes
 from expunge.services.listener import Listener
 
-KEEP_ALIVE_SECONDS = 120
 DRAIN_TIMEOUT_SECONDS = 2
 ABORT_TIMEOUT_SECONDS = 0.5
 
@@ -101,7 +101,7 @@ def _create_server_config(settings: ProcessSettings, application: GatewayApplica
         access_log=False,
         proxy_headers=False,
         server_header=False,
-        timeout_keep_alive=KEEP_ALIVE_SECONDS,
+        timeout_keep_alive=math.ceil(settings.config.serving.idle_timeout_seconds),
         ssl_certfile=tls.certificate_file if tls else None,
         ssl_keyfile=tls.key_file if tls else None,
     )

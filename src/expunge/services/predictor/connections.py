@@ -14,6 +14,7 @@ from typing import NamedTuple, cast
 import httptools
 
 from expunge.api import MAX_JSON_BODY_BYTES
+from expunge.config import ServingConfig
 from expunge.errors import ExpungeError, InvalidInputError, OverloadedError, RequestTooLargeError, UnavailableError
 from expunge.services.predictor.metrics import PredictorMetrics
 from expunge.services.predictor.responses import HeadersTooLargeError, RequestTimeoutError, encode_error
@@ -48,8 +49,7 @@ class HttpLimits(NamedTuple):
     max_body_bytes: int = MAX_JSON_BODY_BYTES
     # For the incomplete bodies of all connections together.
     max_buffered_bytes: int = 2 * MAX_JSON_BODY_BYTES
-    # Above the 60 s that load balancers commonly use, so that they close an idle connection first.
-    idle_timeout_seconds: float = 75
+    idle_timeout_seconds: float = ServingConfig().idle_timeout_seconds
     head_timeout_seconds: float = 10
     body_timeout_seconds: float = 60
     linger_timeout_seconds: float = 5

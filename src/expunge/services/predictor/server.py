@@ -223,7 +223,8 @@ class Predictor:
 
 
 def prepare_predictor_process(settings: ProcessSettings) -> HttpLimits:
-    http_limits = HttpLimits(reserve_file_descriptors(settings.config.get_specification()))
+    connection_count = reserve_file_descriptors(settings.config.get_specification())
+    http_limits = HttpLimits(connection_count, idle_timeout_seconds=settings.config.serving.idle_timeout_seconds)
     specification = select_built_in_specification(settings.config.get_specification())
     compile_scoring_kernels(specification, load_model(specification))
     return http_limits
