@@ -1,7 +1,8 @@
 """The version of each stored format, and of the protocol between processes.
 
 A reader accepts every version from `oldest_version` through `version`. A field that is appended to a struct with a
-default needs no new version, provided that a reader which ignores it still behaves correctly.
+default needs no new version, provided that a reader which ignores it still behaves correctly. `migrations/` has
+the readers of old versions.
 """
 
 from dataclasses import dataclass
@@ -32,8 +33,6 @@ PROTOCOL_VERSION = 8
 # Version 6 records the times and cutoffs that the ledger archive has yet to store, and each shard's last reset.
 # Version 7 has the pins of plug-ins in the catalog.
 CONTROL_STATE_FORMAT = Format(7)
-# A leader that finds an older control state migrates every shard's objects.
-FIRST_FORMAT_WITH_CURRENT_OBJECTS = 3
 
 # Objects, which any node may read.
 BATCH_FORMAT = Format(2)

@@ -36,6 +36,7 @@ from expunge.files.lists.user_id_mapping import UserIdMapping
 from expunge.files.lists.user_ids import read_user_ids
 from expunge.files.readers import RecordMapping, read_blocks
 from expunge.formats import ByteRange
+from expunge.migrations.delta_v1 import apply_delta_v1
 from expunge.models.base import pack_texts
 from expunge.models.building_blocks import hash_words
 from expunge.models.registry import load_model
@@ -50,7 +51,6 @@ from expunge.storage.objects.files import get_object_path
 from expunge.storage.objects.interface import compute_digest
 from expunge.storage.objects.partial_copies import encode_partial_copy, get_partial_copy_key, read_partial_copy
 from expunge.storage.objects.protocol import ObjectRange
-from expunge.training.old_formats.delta_v1 import apply_delta_v1
 from expunge.training.state_delta import DeltaEncoder, apply_delta
 from expunge.transport.frames import FrameProtocol
 from tests.support.arrow_streams import encode_stream

@@ -14,8 +14,9 @@ from expunge.control.quorum.lease import Lease
 from expunge.control.versions.acknowledgment import GrantorTracker
 from expunge.control.versions.activation import VersionActivator
 from expunge.formats import VERSION_KEY, VersionHeader
+from expunge.migrations.old_control_states import OLD_REGISTRATION_KEY_RANGE
 from expunge.protocol import GrantorUpdate
-from expunge.storage.metadata.commit_log import OLD_REGISTRATION_KEY_RANGE, CommitLog
+from expunge.storage.metadata.commit_log import CommitLog
 from tests.simulation.cluster import FIRST_GRANTOR_SEED
 
 apply_update = Grantor.apply_update

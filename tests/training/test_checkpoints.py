@@ -2,12 +2,12 @@ import numpy as np
 import pytest
 
 from expunge.config import EnsembleConfig, ModelConfig, TrainingSpecification
+from expunge.migrations.delta_v1 import apply_delta_v1
 from expunge.models.base import pack_texts
 from expunge.models.incremental import create_row_bitmap, is_incremental
 from expunge.models.registry import BUILT_IN_MODELS, load_model
 from expunge.models.weights import compute_weights_digest
 from expunge.training import checkpoint_packs
-from expunge.training.old_formats.delta_v1 import apply_delta_v1
 from expunge.training.state_delta import DeltaEncoder, apply_delta, copy_state
 from tests.support.delta_v1 import DeltaEncoderV1
 from tests.support.in_memory_shard import InMemoryShard, compute_expected_digest, create_record

@@ -115,7 +115,7 @@ class Deployment:
             return None
         if stored and stored.bucket_prefix and stored.cluster_id == self.cluster_id:
             return stored.bucket_prefix
-        from expunge.storage.bucket.old_prefixes import OldPrefixes  # Other deployments need not import obstore.
+        from expunge.migrations.old_prefixes import OldPrefixes  # Other deployments need not import obstore.
 
         location, last_location = create_directory_location(self.data_directory), None
         if self.node_name:

@@ -31,7 +31,7 @@ from expunge.control.scheduling.adoption import JobAdopter
 from expunge.control.scheduling.dispatcher import Dispatcher
 from expunge.control.scheduling.publication import ModelPublisher
 from expunge.control.shards import ShardTransitions, create_snapshot
-from expunge.control.state.entities import HEADER_KEY, OLD_REGISTRATION_PREFIX, UNREAD_DATA_KEY, Shard
+from expunge.control.state.entities import HEADER_KEY, UNREAD_DATA_KEY, Shard
 from expunge.control.state.recovery_report import RecoveryTracker
 from expunge.control.state.skipped_attempts import (
     MAX_SKIPPED_RANGE_COUNT,
@@ -43,8 +43,9 @@ from expunge.control.versions.acknowledgment import GrantorTracker, Requirement
 from expunge.control.versions.activation import PredictorRegistry, VersionActivator
 from expunge.control.versions.tracker import VersionTracker
 from expunge.errors import ConflictError, EnsembleBusyError, InvariantError, NotFoundError
-from expunge.format_versions import CONTROL_STATE_FORMAT, FIRST_FORMAT_WITH_CURRENT_OBJECTS
+from expunge.format_versions import CONTROL_STATE_FORMAT
 from expunge.formats import LedgerEntry, LedgerHead
+from expunge.migrations.old_control_states import has_old_objects, list_registration_keys
 from expunge.protocol import JobKind, ShardReferences, SweepView
 
 TIMEOUT_CHECK_INTERVAL_SECONDS = 0.05
@@ -101,9 +102,8 @@ class ControlMachine:
             self.write_batch, self.shards, self.versions, self.erasures, self.ingest, self.trainers
         )
         self.transitions.record_new_records([shard for shard in self.shards if shard.batches], now)
-        for key in stored:
-            if key.startswith(OLD_REGISTRATION_PREFIX):  # The takeover has waited for their leases.
-                self.write_batch.save(key, None)
+        for key in list_registration_keys(stored):  # The takeover has waited for their leases.
+            self.write_batch.save(key, None)
         self.publisher = ModelPublisher(self.write_batch, self.trainers, self.predictors, self.transitions, leader_term)
         self.adopter = JobAdopter(
             self.write_batch, stored, self.header, self.shards, self.trainers, self.transitions, now
@@ -362,7 +362,7 @@ class ControlMachine:
 
     def _start_migration(self) -> None:
         """The new format version and the shards' flags are committed together, so a failover loses no migration."""
-        if self.header.format_version < FIRST_FORMAT_WITH_CURRENT_OBJECTS:
+        if has_old_objects(self.header.format_version):
             for shard in self.shards:
                 self.transitions.request_migration(shard, self.now)
         self.header.format_version = CONTROL_STATE_FORMAT.version

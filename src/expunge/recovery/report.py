@@ -8,13 +8,11 @@ from expunge.api import RecoveryReport
 from expunge.control.replicas import REPLICA_COUNT
 from expunge.control.state.recovery_report import RecoveryRecord, describe_findings
 from expunge.formats import EPOCH_SHIFT
+from expunge.migrations.old_control_states import has_change_number
 from expunge.recovery.erasures import ErasurePlan
 from expunge.recovery.evidence import Evidence
 from expunge.recovery.history import History, get_attempt_id
 from expunge.recovery.shards import ShardPlan, get_complete_epoch
-
-# Control states of an earlier format have no `change_number`, so any later commit may have been a change.
-_FIRST_COUNTING_FORMAT = 3
 
 
 def plan_report(
@@ -93,7 +91,7 @@ def _find_start_of_lost_changes(evidence: Evidence, shards: ShardPlan) -> float 
     else:
         has_lost_changes = any(
             evidence.is_archive_ahead()
-            if item.change_number is None or old_state.header.format_version < _FIRST_COUNTING_FORMAT
+            if item.change_number is None or not has_change_number(old_state.header.format_version)
             else item.change_number > old_state.header.change_number
             for item in evidence.archives
         )

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from expunge.data.objects.shard_manifest import CheckpointEntry, ShardManifest
 from expunge.errors import ExpungeError, InvalidInputError, InvariantError, ObjectUnavailableError
 from expunge.formats import ModelReference
+from expunge.migrations.model_v1 import is_model_v1, migrate_model_v1
 from expunge.protocol import FinishAudit, FinishCopy, FinishShardJob
 from expunge.training.audit import audit_shard
 from expunge.training.checkpoint_packs import CheckpointWriter, find_stale_entries
@@ -16,7 +17,6 @@ from expunge.training.checkpoints import CheckpointChain
 from expunge.training.context import JobContext
 from expunge.training.durable_writes import DurableWrites
 from expunge.training.manifests import count_undated_records, read_manifest
-from expunge.training.old_formats.model_v1 import is_model_v1, migrate_model_v1
 from expunge.training.record_copy import copy_records
 from expunge.training.shard_update import ShardUpdate
 from expunge.training.slice_training import group_slices

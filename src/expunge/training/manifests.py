@@ -6,9 +6,9 @@ from expunge.data.objects.shard_manifest import ShardManifest, is_dated_slice
 from expunge.errors import ExpungeError, InvariantError
 from expunge.format_versions import MANIFEST_FORMAT
 from expunge.formats import Message
+from expunge.migrations.manifest_v1 import decode_manifest_v1
 from expunge.protocol import ShardSnapshot
 from expunge.training.objects import Data, ObjectAccess
-from expunge.training.old_formats.manifest_v1 import decode_manifest_v1
 
 
 class _Header(Message, frozen=True):

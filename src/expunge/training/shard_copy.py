@@ -17,6 +17,7 @@ from expunge.data.objects.shard_manifest import CheckpointEntry, Segment, ShardM
 from expunge.data.tombstones.index import TombstoneIndex
 from expunge.errors import ObjectUnavailableError
 from expunge.formats import ByteRange, ModelReference, ObjectReference, ShardCopy, parse_object_key
+from expunge.migrations.model_v1 import is_model_v1, migrate_model_v1
 from expunge.protocol import Job, ShardSnapshot
 from expunge.training.checkpoint_packs import CheckpointWriter
 from expunge.training.checkpoints import CheckpointChain
@@ -24,7 +25,6 @@ from expunge.training.context import JobContext
 from expunge.training.durable_writes import DurableWrites
 from expunge.training.manifests import count_undated_records, read_manifest
 from expunge.training.objects import Data, ObjectAccess, PackWriter, read_objects
-from expunge.training.old_formats.model_v1 import is_model_v1, migrate_model_v1
 from expunge.training.shard_update import ShardUpdate
 
 logger = logging.getLogger(__name__)

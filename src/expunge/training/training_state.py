@@ -10,6 +10,7 @@ from typing import NamedTuple, Protocol
 import numpy as np
 
 from expunge.config import TrainingSpecification
+from expunge.migrations.delta_v1 import apply_delta_v1
 from expunge.models.base import Array, Inputs, Model, State
 from expunge.models.checksums import compute_voter_checksum
 from expunge.models.incremental import create_row_bitmap, is_incremental
@@ -23,7 +24,6 @@ from expunge.models.weights import (
     list_encoded_parts,
 )
 from expunge.training.objects import Data
-from expunge.training.old_formats.delta_v1 import apply_delta_v1
 from expunge.training.slice_training import SlicePart, train_parts
 from expunge.training.state_delta import DELTA_MAGIC, DeltaEncoder, apply_delta, copy_state
 

@@ -7,9 +7,9 @@ import pytest
 from expunge.cluster.credentials import generate_secrets
 from expunge.errors import InvalidInputError, UnavailableError
 from expunge.identity.claims import Location
+from expunge.migrations.old_prefixes import OldPrefixes
 from expunge.storage.archive.bucket import BucketFiles
 from expunge.storage.bucket.objects import Bucket
-from expunge.storage.bucket.old_prefixes import OldPrefixes
 from expunge.storage.bucket.prefixes import format_key_fingerprint
 from expunge.storage.bucket.s3_listing import END_KEY
 from tests.support.mock_s3 import PAGE_SIZE

@@ -30,8 +30,6 @@ SHARD_PREFIX = "shard/"
 BATCH_PREFIX = "batch/"
 ERASURE_PREFIX = "erasure/"
 RESULT_PREFIX = "result/"
-# Releases before 0.3.0 registered each predictor in the state.
-OLD_REGISTRATION_PREFIX = "predictor/"
 UNREAD_DATA_KEY = "unread-data"
 
 

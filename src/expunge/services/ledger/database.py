@@ -11,6 +11,7 @@ from typing import Any
 from expunge.data.tombstones.sealing import HistoryCipher
 from expunge.errors import DiskFullError, UnavailableError
 from expunge.format_versions import LEDGER_DATABASE_FORMAT
+from expunge.migrations.ledger_database_v1 import seal_stored_histories
 from expunge.storage.disk.durability import create_directory, sync_path
 from expunge.storage.ledger.protocol import (
     MAX_PAGE_BYTES,
@@ -103,7 +104,7 @@ class LedgerDatabase:
             LEDGER_DATABASE_FORMAT.check_version(format_version, self.path)
         connection.executescript(_SCHEMA)
         if format_version == 1:
-            self._seal_stored_histories()
+            seal_stored_histories(connection, lambda key: self._seal_item(*self.read_items([key]).items))
         if format_version != LEDGER_DATABASE_FORMAT.version:
             connection.execute(f"PRAGMA user_version = {LEDGER_DATABASE_FORMAT.version}")
         self._session_id = secrets.token_bytes(16)
@@ -114,16 +115,6 @@ class LedgerDatabase:
         rows = connection.execute("SELECT * FROM peer_cursors")
         self.peer_cursors = {name: ChangeCursor(session_id, row_id) for name, session_id, row_id in rows}
         self._saved_peer_cursors = dict(self.peer_cursors)
-
-    def _seal_stored_histories(self) -> None:
-        """Migrate from format 1. The file is then rewritten, because its free pages hold deleted histories too."""
-        query = "SELECT key FROM items WHERE key >= ? AND key < ?"
-        for (key,) in self._connection.execute(query, (VERSION_PREFIX, get_prefix_end(VERSION_PREFIX))).fetchall():
-            (item,) = map(self._seal_item, self.read_items([key]).items)
-            with self._connection as connection:
-                values = (item.checksum, item.value, key)
-                connection.execute("UPDATE items SET checksum = ?, value = ? WHERE key = ?", values)
-        self._connection.executescript("VACUUM; PRAGMA wal_checkpoint(TRUNCATE)")
 
     def _seal_item(self, item: LedgerItem) -> LedgerItem:
         """Every write passes here, so a history from an old backup is sealed like one from the leader."""

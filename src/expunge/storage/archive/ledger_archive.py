@@ -1,7 +1,7 @@
 """The ledger archive: committed entries, finished erasures and the highest version, outside the nodes' disks.
 
 One location holds the archives of any number of clusters. Each is the directory KEY/CLUSTER_ID, where KEY is a hash of
-the tombstone key. `old_archives.py` finds those that an earlier release created. In that directory:
+the tombstone key. `migrations/old_archives.py` finds those of an earlier release. In that directory:
 
     claims/NUMBER_TOKEN                                    see `claims.py`
     markers/MARKER                                         empty; identifies this directory or bucket

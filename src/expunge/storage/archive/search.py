@@ -13,9 +13,9 @@ from msgspec.structs import asdict, replace
 from expunge.config import DEFAULT_CLUSTER_ID, Config, ProcessSettings
 from expunge.errors import IdentityConflictError, UnavailableError
 from expunge.identity.claims import Claim, Incarnation, judge_claim
+from expunge.migrations.old_archives import LINKS_DIRECTORY, find_named_archive, find_old_archive
 from expunge.storage.archive.ledger_archive import ArchiveRecord, LedgerArchive
 from expunge.storage.archive.location import create_claim
-from expunge.storage.archive.old_archives import LINKS_DIRECTORY, find_named_archive, find_old_archive
 from expunge.storage.archive.records import (
     NO_LOCATION,
     create_archive_record,

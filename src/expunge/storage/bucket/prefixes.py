@@ -2,7 +2,7 @@
 
 A store deletes every object under its prefix that its own cluster does not reference, so no two clusters may share one:
 
-    PREFIX/FINGERPRINT_CLUSTER_ID/    the objects; `old_prefixes.py` has the names that earlier releases chose
+    PREFIX/FINGERPRINT_CLUSTER_ID/    the objects; `migrations/old_prefixes.py` has the names of earlier releases
     PREFIX/FINGERPRINT-claims/NAME    the Claim of the highest incarnation that has used the prefix NAME, as JSON
 
 The ledger archive decides which incarnation may lead. The claim here stops a cluster that has another archive.

@@ -29,10 +29,10 @@ import xxhash
 
 from expunge.control.quorum.changes import compute_majority_size
 from expunge.control.quorum.grantor import compute_retention_seconds
-from expunge.control.state.entities import OLD_REGISTRATION_PREFIX
 from expunge.control.state.write_batch import Changes
 from expunge.data.objects.checksums import CHECKSUM_BYTES, compute_checksum
 from expunge.errors import ExpungeError, RolledBackError, UnavailableError
+from expunge.migrations.old_control_states import OLD_REGISTRATION_KEY_RANGE, find_registered_lease_seconds
 from expunge.storage.metadata.interface import MAX_TRANSACTION_BYTES, MetadataStore
 from expunge.transport.quorum import QuorumError, gather_quorum
 
@@ -47,8 +47,6 @@ LAST_ENTRY_KEY = "control/last-entry"
 LOG_START_KEY = "control/log/"
 LOG_END_KEY = "control/log0"
 SERVING_KEY_RANGE = ("serving/", "serving0")
-# A predictor of a release before 0.3.0 renews its lease while it finds its key here.
-OLD_REGISTRATION_KEY_RANGE = ("serving/predictors/", "serving/predictors0")
 MAX_PART_BYTES = 512 * 1024
 # A bound on a transaction's keys, position and checksum.
 TRANSACTION_OVERHEAD_BYTES = 8 * 1024
@@ -193,10 +191,9 @@ class CommitLog:
 
     async def _retire_old_predictors(self) -> None:
         """A predictor of an earlier release that still runs would apply versions that no grantor knows (P3)."""
-        if values := [value for key, value in self.state.items() if key.startswith(OLD_REGISTRATION_PREFIX)]:
+        if (lease_seconds := find_registered_lease_seconds(self.state)) is not None:
             await self._write({}, [OLD_REGISTRATION_KEY_RANGE], self.position)
-            # The fourth field of a registration is its `lease_seconds`.
-            await asyncio.sleep(compute_retention_seconds(max(msgspec.msgpack.decode(value)[3] for value in values)))
+            await asyncio.sleep(compute_retention_seconds(lease_seconds))
 
     async def read_state(self) -> list[dict[str, bytes | None]]:
         """Bring `state` up to `position`, without leading, and return the changes that were applied to it, in order.

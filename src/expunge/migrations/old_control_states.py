@@ -1,0 +1,30 @@
+"""What differs in a control state of formats 1 to 6. The first leader commits it in the current format."""
+
+from collections.abc import Iterable, Mapping
+
+import msgspec
+
+# Formats 1 and 2 registered each predictor, in the state and under a key that the predictor read to renew its lease.
+_REGISTRATION_PREFIX = "predictor/"
+OLD_REGISTRATION_KEY_RANGE = ("serving/predictors/", "serving/predictors0")
+_LEASE_SECONDS_INDEX = 3
+
+
+def has_old_objects(format_version: int) -> bool:
+    """Return whether each shard needs a rewrite job, which stores its objects in the current formats."""
+    return format_version < 3
+
+
+def has_change_number(format_version: int) -> bool:
+    """Without a `change_number`, any later commit may have been a change."""
+    return format_version >= 3
+
+
+def list_registration_keys(keys: Iterable[str]) -> list[str]:
+    return [key for key in keys if key.startswith(_REGISTRATION_PREFIX)]
+
+
+def find_registered_lease_seconds(state: Mapping[str, bytes]) -> float | None:
+    """Return the longest lease of a registered predictor. No grantor knows of it, so a takeover must outlast it."""
+    registrations = (msgspec.msgpack.decode(state[key]) for key in list_registration_keys(state))
+    return max((registration[_LEASE_SECONDS_INDEX] for registration in registrations), default=None)

@@ -1,1 +1,0 @@
-"""Readers of the objects that earlier releases stored. Nothing writes these formats."""
