@@ -295,7 +295,7 @@ class ClusterStatus(Struct, frozen=True):
     predictions_per_second: float = 0
     # Controllers, ledger nodes and etcd members that do not answer, such as "ledger on node-1".
     unreachable_services: tuple[str, ...] = ()
-    # None only from a gateway of a release that computed no verdict.
+    # Set in every reply. The leader derives it from the other fields.
     health: Health | None = None
     problems: list[Problem] = []
     leader_uptime_seconds: float | None = None
@@ -303,7 +303,7 @@ class ClusterStatus(Struct, frozen=True):
     wave: WaveProgress | None = None
     # Until every erasure is retrained and every dropped shard votes again. None if no trainer is up to do that.
     estimated_recovery_seconds: float | None = None
-    # None only from a leader of release 0.1.0.
+    # Set in every reply.
     quorum: QuorumStatus | None = None
     workers: list[WorkerStatus] = []
     # The slots, of nodes and workers together, that the pending retraining needs, and those that train now.

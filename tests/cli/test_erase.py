@@ -58,6 +58,7 @@ async def test_all_chunks_are_submitted_before_any_is_awaited(cluster: FakeClust
 async def test_record_ids_do_not_erase_the_user(cluster: FakeCluster) -> None:
     await run_erase(cluster, "u1", "--record-id", "01", "--record-id", "[2]")
     assert cluster.list_requests("/v1/erasures")[0].decode_body() == {
+        "verbatim_ids": False,
         "user_ids": [],
         "records": [{"user_id": "u1", "record_id": "01"}, {"user_id": "u1", "record_id": "[2]"}],
     }

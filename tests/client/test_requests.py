@@ -46,7 +46,7 @@ async def test_client_sends_its_initial_token(cluster: FakeCluster) -> None:
         await client.predict(features=np.array([[0.5, 1]], np.float32))
     requests = cluster.list_requests("/v1/predict")
     assert [request.headers.get("Expunge-Min-Version") for request in requests] == ["0", "5"]
-    assert requests[1].decode_body() == {"features": [[0.5, 1]]}
+    assert requests[1].decode_body() == {"features": [[0.5, 1]], "ensemble": None}
 
 
 async def test_erase_polls_until_the_acknowledgment(cluster: FakeCluster, client: AsyncClient) -> None:
@@ -57,6 +57,7 @@ async def test_erase_polls_until_the_acknowledgment(cluster: FakeCluster, client
     submission, *polls = gateway.requests
     assert submission.headers["Prefer"] == "respond-async, wait=10"
     assert submission.decode_body() == {
+        "verbatim_ids": False,
         "user_ids": ["007", "7", "8", "00000000-0000-0000-0000-000000000001"],
         "records": [{"user_id": "1", "record_id": "r"}],
     }

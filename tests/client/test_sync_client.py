@@ -51,7 +51,9 @@ async def test_user_ids_are_iterated_on_the_calling_thread(cluster: FakeCluster)
     gateway.replies = [create_reply(body), create_reply(body)]
     with Client(gateway.url, TOKEN) as client:
         assert await asyncio.to_thread(count_matches, client) == [7, 7]
-    assert [request.decode_body() for request in gateway.requests if request.body] == [{"user_ids": ["u1"]}] * 2
+    assert [request.decode_body() for request in gateway.requests if request.body] == [
+        {"user_ids": ["u1"], "verbatim_ids": False}
+    ] * 2
 
 
 async def test_close_cancels_running_calls_and_refuses_new_ones(cluster: FakeCluster) -> None:

@@ -47,7 +47,8 @@ class FakeGateway:
         self.completion_count += 1
 
     def get_status(self):
-        return SimpleNamespace(total_shards=1, ensemble="default", ensembles=[], problems=[])
+        ensemble = SimpleNamespace(id=0, name="default", state="promoted", total_shards=1)
+        return SimpleNamespace(ensembles=[ensemble], problems=[])
 
     def download_backup_archive(self, shard_index, file, ensemble=None):
         writer = ArchiveWriter(lambda data: (file.write(data), self.handle_write()))

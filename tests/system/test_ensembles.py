@@ -106,9 +106,6 @@ def test_cluster_moves_to_a_new_ensemble_and_keeps_its_erasures(start_cluster, t
             assert get_json_output("ensemble", "promote", name, *flags)["version"] == version + 1
             assert get_json_output("predict", "text", *flags)["ensemble"] == name
         assert client.promote_ensemble("next").version == client.get_status().version == version + 1
-        # This is the request of `backup` in release 0.1.0.
-        with pytest.raises(InvalidInputError, match="upgrade the package"):
-            client.download_backup_archive(0, io.BytesIO())
         get_json_output("ensemble", "delete", "default", *flags)
         wait_until(lambda: not list(cluster.data_directory.glob("node-*/objects/shard-?/*")))
         assert "promoted" in run_expunge("status", *flags).stdout

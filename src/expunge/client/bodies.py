@@ -55,8 +55,7 @@ def encode_json(value: object, location: str) -> bytes:
 
 
 def encode_id_body(fields: dict[str, object], location: str, verbatim_ids: bool) -> bytes:
-    # A gateway of the first release refuses the key, so it is sent only when it is needed.
-    return encode_json(fields | {"verbatim_ids": True} if verbatim_ids else fields, location)
+    return encode_json(fields | {"verbatim_ids": verbatim_ids}, location)
 
 
 def check_collection(values: object, parameter_name: str, max_dimension_count: int = 1) -> None:
@@ -88,11 +87,9 @@ def check_record(record: object, index: int) -> None:
 def encode_prediction_body(
     texts: Iterable[str] | None, features: Iterable[Sequence[float]] | None, ensemble: str | None = None
 ) -> bytes:
-    # A predictor of release 0.1.0 refuses the field, even if it is null.
-    fields = {} if ensemble is None else {"ensemble": ensemble}
     if features is not None and texts is None:
         check_collection(features, "features", max_dimension_count=2)
-        return encode_json({"features": list(features), **fields}, "features")
+        return encode_json({"features": list(features), "ensemble": ensemble}, "features")
     if texts is None or features is not None:
         raise InvalidInputError("pass either texts or features")
     check_collection(texts, "texts")
@@ -100,7 +97,7 @@ def encode_prediction_body(
     for index, text in enumerate(texts):
         if not isinstance(text, str):
             raise InvalidInputError(f"texts[{index}] must be a string, not {type(text).__name__}")
-    return encode_json({"texts": texts, **fields}, "texts")
+    return encode_json({"texts": texts, "ensemble": ensemble}, "texts")
 
 
 def convert_user_ids(user_ids: Iterable[Id]) -> list[str]:

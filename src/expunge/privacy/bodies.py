@@ -169,8 +169,8 @@ class DeadlineMiss(Struct, frozen=True):
     # None while the erasure is queued; `waited_seconds` then runs to the time of the report.
     acknowledged_at: datetime | None
     waited_seconds: float
-    # The deadline that this erasure had. None from a gateway of release 0.1.0.
-    deadline_seconds: float | None = None
+    # The deadline that this erasure had.
+    deadline_seconds: float
 
 
 class RequestTimes(Struct, frozen=True):

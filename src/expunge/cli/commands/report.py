@@ -57,7 +57,7 @@ def format_misses(report: ErasureReport) -> str:
             format_time(miss.received_at),
             format_time(miss.acknowledged_at, "STILL QUEUED"),
             format_seconds(miss.waited_seconds),
-            f"{miss.deadline_seconds or report.deadline_seconds:g} s",
+            f"{miss.deadline_seconds:g} s",
         )
         for miss in report.deadline_misses
     ]

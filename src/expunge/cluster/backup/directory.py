@@ -82,7 +82,7 @@ def create_backup(client: Client, directory: Path, report_progress: Callable[[in
             f"the backup in {directory} is restorable and has {summary.record_count:,} records, but omits those that"
             f" the cluster has not read. {problem.message} Then back up into a new directory"
         )
-    # The backup is whole without this. Its age is then overstated, and an earlier release lacks the route.
+    # The backup is whole without this. Its age is then overstated.
     with suppress(ExpungeError):
         client.complete_backup()
     return summary
@@ -121,13 +121,13 @@ def _remove_incomplete_backup(directory: Path) -> None:
 
 def _download_archives(client: Client, directory: Path, report_progress: Callable[[int, int], None]) -> BackupSummary:
     started_at, status = datetime.now(UTC), client.get_status()
-    # By shard index. A leader of release 0.1.0 lists no ensembles.
-    ensemble_names: dict[int, str | None] = {
+    # By shard index.
+    ensemble_names = {
         ensemble.id * MAX_SHARD_COUNT + index: ensemble.name
         for ensemble in status.ensembles
         if ensemble.state != "building"
         for index in range(ensemble.total_shards)
-    } or dict.fromkeys(range(status.total_shards))
+    }
 
     def download_shard(index: int) -> ArchiveReader[ShardCopy] | None:
         download = functools.partial(

@@ -12,9 +12,9 @@ import msgspec
 from starlette.requests import Request
 from starlette.responses import PlainTextResponse, Response, StreamingResponse
 
-from expunge.catalog import DEFAULT_ENSEMBLE_ID, EnsembleDefinition, get_local_index
+from expunge.catalog import EnsembleDefinition, get_local_index
 from expunge.control.erasure.purge import PIN_TIMEOUT_SECONDS
-from expunge.errors import ExpungeError, InvalidInputError, ObjectUnavailableError
+from expunge.errors import ExpungeError, ObjectUnavailableError
 from expunge.formats import ShardCopy
 from expunge.services.gateway.context import GatewayContext
 from expunge.services.gateway.ensemble_routes import EnsembleQuery, fetch_requested_shard
@@ -74,12 +74,6 @@ class BackupRoutes:
     async def back_up_shard(self, request: Request) -> Response:
         """Return an archive of a shard's remaining records and clean model."""
         ensemble, shard_index = await fetch_requested_shard(self._context, request)
-        # Release 0.1.0 names no ensemble, and would store this shard as the default ensemble's and report success.
-        if ensemble.id != DEFAULT_ENSEMBLE_ID and "ensemble" not in request.query_params:
-            raise InvalidInputError(
-                f"a backup must request ?ensemble={ensemble.name}, or it cannot be restored: upgrade the package that"
-                " runs `expunge backup`"
-            )
         producer = functools.partial(self._copy_shard, ensemble, shard_index)
         return StreamingResponse(self._stream_archive(producer), media_type=ARCHIVE_CONTENT_TYPE)
 
