@@ -30,14 +30,16 @@ processes, and must come from more than one node.
 
 The fourth case needs durable evidence, since all nodes then agree. Each node keeps the name of a marker on its own disk. The metadata store was
 rejected for that, because a supervisor decides before etcd runs, and a restore would have to reset it. Markers are never deleted, because a disk may
-return to a snapshot. That leaves two empty objects for each run of a node.
+return to a snapshot. That leaves three empty objects for each run of a node.
 
 ## Cost
 
 - Each upload makes one call to each member, of which a majority must answer. While two of three supervisors are
   frozen, ingest fails. Letting a silent peer keep its vote was rejected: silence is what hid the first case.
 - In the first version, a store asked its own supervisor, which alone probed. An independent test froze that one supervisor, and each ingest on its node
-  waited 5 s for the hedge. So the store makes its own probes, at its first upload.
+  waited 5 s for the hedge. So the store makes its own probes, at its first upload. At first it left the marker to the supervisor, and a test then had a
+  node that uploaded and stopped before its supervisor's next check. So the store writes one too. Then the members stopped before theirs, and accepted
+  an outdated copy. So each node of the majority now writes its marker before the upload, at the store's request.
 - A start makes one PUT, GET and DELETE for each member. It waits for them for at most 2 s, and so does a stop for its marker.
 
 ## Limit

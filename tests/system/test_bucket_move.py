@@ -82,6 +82,10 @@ def refuse_probes(request):
     return (403, "AccessDenied") if request.command == "PUT" and "-probes/" in request.key else None
 
 
+def refuse_batches(request):
+    return (403, "AccessDenied") if "/batches/" in request.key else None
+
+
 @pytest.mark.parametrize("paused_names", ["ab", "b"])
 def test_two_nodes_with_the_old_endpoint_do_not_confirm_each_other(move, paused_names):
     move.start_nodes("abc", move.old_s3)
@@ -95,6 +99,7 @@ def test_two_nodes_with_the_old_endpoint_do_not_confirm_each_other(move, paused_
     move.start_nodes("c", move.old_s3)
     wait_until(lambda: all(map(move.nodes.is_listening, "ab")))
     move.pause_supervisors(paused_names)
+    move.new_s3.intercept_request = refuse_batches  # The store of b may upload there, with the vote of a.
     move.old_s3.intercept_request = lambda request: None
     move.start_nodes("d", move.old_s3)
     move.check_upload_is_refused()
@@ -138,7 +143,7 @@ def test_store_uploads_while_its_own_supervisor_is_paused(move):
     move.start_nodes("abc", move.old_s3)
     move.new_s3.objects = move.old_s3.objects
     move.start_nodes("d", move.new_s3)
-    move.old_s3.intercept_request = lambda request: (403, "AccessDenied") if "/batches/" in request.key else None
+    move.old_s3.intercept_request = refuse_batches
     move.pause_supervisors("d")
     move.ingest_record()
 

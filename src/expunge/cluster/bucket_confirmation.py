@@ -6,20 +6,22 @@ when both rules first hold, and another at its stop, which outdates each copy th
 
 import asyncio
 import contextlib
-import logging
 from secrets import token_hex
 from typing import Any
 
 from expunge.cluster.deployment import Deployment
-from expunge.cluster.files import write_private_file
 from expunge.cluster.quorum_synchronizer import QuorumSynchronizer
 from expunge.config import ClusterConfig, S3Config
-from expunge.errors import InvalidInputError, UnavailableError
+from expunge.errors import UnavailableError
 from expunge.protocol import Request
-from expunge.services.bucket_check import MARKER_FILE_NAME, BucketChecker, FindBucketProbe, GetBucketSession
+from expunge.services.bucket_check import (
+    MARKER_FILE_NAME,
+    BucketChecker,
+    ConfirmBucketSession,
+    FindBucketProbe,
+    GetBucketSession,
+)
 from expunge.transport.rpc import Handler
-
-logger = logging.getLogger(__name__)
 
 CHECK_INTERVAL_SECONDS = 2
 # An outage of the bucket delays a start or a stop by at most this.
@@ -36,8 +38,6 @@ class BucketConfirmer:
         if config := deployment.config.cluster.s3:
             self._checker = BucketChecker(config, deployment.secrets, deployment.data_directory, synchronizer.pool)
         self._session_id = token_hex(16)
-        self._marker_path = deployment.data_directory / MARKER_FILE_NAME
-        self._is_confirmed = False
 
     def get_handlers(self) -> dict[type[Request[Any]], Handler]:
         if (checker := self._checker) is None:
@@ -47,7 +47,16 @@ class BucketConfirmer:
             await checker.check_marker()
             return self._session_id
 
-        return {GetBucketSession: get_session_id, FindBucketProbe: lambda probe: checker.probes.has_probe(probe.name)}
+        async def confirm_session(request: ConfirmBucketSession) -> None:
+            if request.session_id != self._session_id:
+                raise UnavailableError("this supervisor has restarted since the probe")
+            await checker.record_confirmation()
+
+        return {
+            GetBucketSession: get_session_id,
+            FindBucketProbe: lambda probe: checker.probes.has_probe(probe.name),
+            ConfirmBucketSession: confirm_session,
+        }
 
     async def __aenter__(self) -> None:
         """Raise InvalidInputError if a rule is known to fail. Predictions need neither the bucket nor its check."""
@@ -55,7 +64,7 @@ class BucketConfirmer:
         if self._checker is None:
             return
         if self._deployment.is_restoring:  # A restore accepts any bucket, since the last one may be lost.
-            self._marker_path.unlink(missing_ok=True)
+            (self._deployment.data_directory / MARKER_FILE_NAME).unlink(missing_ok=True)
         with contextlib.suppress(UnavailableError, TimeoutError):
             if not self._synchronizer.quorum.is_bootstrapped():
                 await self._synchronizer.exchange_quorum(self._deployment.config.cluster.nodes)
@@ -65,9 +74,9 @@ class BucketConfirmer:
         if self._checker is None:
             return
         self._checker.close()
-        if self._is_confirmed:
+        if self._checker.is_confirmed:
             with contextlib.suppress(UnavailableError, TimeoutError):
-                await asyncio.wait_for(self._write_marker(self._checker), MAX_DELAY_SECONDS)
+                await asyncio.wait_for(self._checker.write_marker(), MAX_DELAY_SECONDS)
 
     async def repeat_checks(self) -> None:
         """Run until InvalidInputError."""
@@ -77,23 +86,7 @@ class BucketConfirmer:
             await asyncio.sleep(CHECK_INTERVAL_SECONDS)
 
     async def _confirm_bucket(self, checker: BucketChecker) -> None:
-        try:
-            await checker.check_marker()
-            if node_name := self._deployment.node_name:  # The nodes of `expunge up` share one configuration.
-                await checker.check_majority(self._synchronizer.quorum, node_name)
-        except InvalidInputError:
-            self._is_confirmed = False
-            raise
-        if not self._is_confirmed:
-            await self._write_marker(checker)
-            self._is_confirmed = True
-
-    async def _write_marker(self, checker: BucketChecker) -> None:
-        name = await checker.probes.create_marker()
-        try:
-            await asyncio.to_thread(write_private_file, self._marker_path, name.encode())
-        except OSError as error:  # Uploads go on while the disk is full, and the previous marker stays valid.
-            logger.warning("cannot write %s: %s", self._marker_path, error)
+        await checker.confirm_bucket(self._synchronizer.quorum, self._deployment.node_name)
 
 
 async def _check_features(cluster: ClusterConfig) -> None:

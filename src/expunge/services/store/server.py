@@ -214,8 +214,7 @@ class Store:
     async def _upload_object(self, directory: BucketDirectory, request: UploadObject) -> None:
         if self._bucket_checker is not None:
             try:
-                await self._bucket_checker.check_marker()
-                await self._bucket_checker.check_majority(self._quorum_view.get_quorum(), self._settings.node.name)
+                await self._bucket_checker.confirm_bucket(self._quorum_view.get_quorum(), self._settings.node.name)
             except InvalidInputError as error:  # The supervisor stops this node, and the caller tries another store.
                 raise UnavailableError(str(error)) from error
         await directory.upload_object(request)
