@@ -3,9 +3,11 @@
 import shutil
 from contextlib import ExitStack
 
+import pytest
 from msgspec.structs import replace
 
 from expunge.cluster.temporary import TemporaryCluster
+from expunge.errors import ExpungeError
 from tests.support.disks import replace_directory
 from tests.support.garage import format_s3_config
 from tests.support.mock_s3 import run_mock_s3
@@ -32,7 +34,9 @@ def test_empty_directory_behind_the_same_symbolic_link_finds_the_archive(tmp_pat
         shutil.rmtree(old_target)
         link_path.unlink()
         link_path.symlink_to(new_target)
-        cluster.start()
+        with pytest.raises(ExpungeError, match="--moved"):
+            cluster.start()
+        cluster.start("--moved")
         assert count_suppressed_records(cluster, "u1") == 1
 
 
