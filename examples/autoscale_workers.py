@@ -79,7 +79,7 @@ def main() -> None:
     parser.add_argument("--machine-count", type=int, default=1)
     parser.add_argument("--interval-seconds", type=float, default=2, help="between two reads of the metric")
     parser.add_argument("--idle-seconds", type=float, default=60, help="stop the workers after this without demand")
-    parser.add_argument("--start-delay-seconds", type=float, default=0, help="for rehearsals: a machine's boot time")
+    parser.add_argument("--start-delay-seconds", type=float, default=0, help="for a trial: a machine's boot time")
     options, workers = parser.parse_args(), {}
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     try:

@@ -146,6 +146,7 @@ before the split into subpackages.
 
 ## Testing, and what it found
 
+- [Subpackages, a manual of short pages, and a generated reference](decisions/packages-and-manual.md)
 - [The deterministic simulation](decisions/simulation.md)
 - [What the fault harness found](decisions/fault-harness-findings.md)
 - [Damage and slow faults in the harness](decisions/damage-and-slow-faults.md)

@@ -103,7 +103,7 @@ def run_plan(
     worker_loss_seconds
         The time from the start of a wave until that loss.
     paced
-        Every slice takes equally long, as in a rehearsal with min_slice_seconds.
+        Every slice takes equally long, as in a trial with min_slice_seconds.
     record_bytes
         The mean size of a record's text or features.
     state_bytes
