@@ -235,3 +235,29 @@ def test_build_regains_preempted_slots_as_its_jobs_finish():
     for _ in range(8):
         finish_jobs(driver)
     assert count_jobs(driver, "copy") == 4
+
+
+def acknowledge_before_a_creation_and_a_failover(driver):
+    erasure_id = driver.erase(0)
+    driver.advance_time(driver.config.erasure.deadline_seconds)
+    assert driver.get_state(erasure_id) == "acknowledged"
+    create_ensemble(driver)
+    driver.replace_leader()
+    return erasure_id
+
+
+def test_failover_does_not_change_a_status_that_the_ledger_has():
+    driver = ControlDriver()
+    erasure_id = acknowledge_before_a_creation_and_a_failover(driver)
+    assert driver.machine.erasures.get_details(erasure_id).status == driver.copied_records[erasure_id].status
+
+
+def test_erasure_of_the_founding_catalog_counts_the_records_of_a_restored_ensemble():
+    driver = ControlDriver()
+    erasure_id = acknowledge_before_a_creation_and_a_failover(driver)
+    result = formats.ShardResult(erasure_id, 0, 3, array("I", [3]).tobytes(), 0, ensemble_id=1, sealed_fields=b"sealed")
+    driver.machine.erasures.add_results([result], b"")
+    for _ in range(100):
+        finish_jobs(driver)
+    status = driver.copied_records[erasure_id].status
+    assert (status.get_state(), status.matched_records, dict(status.ensembles)[1]) == ("retrained", 3, "second")

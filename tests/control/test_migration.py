@@ -4,8 +4,10 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from expunge.catalog import Catalog
 from expunge.control.state.entities import HEADER_KEY
-from expunge.errors import InvariantError
+from expunge.control.state.shard_table import CATALOG_KEY
+from expunge.errors import InvariantError, RolledBackError
 from expunge.format_versions import CONTROL_STATE_FORMAT
 from tests.support.control import ControlDriver, create_reference
 
@@ -69,3 +71,18 @@ def test_migrated_model_replaces_only_the_model_that_it_was_made_from(is_fenced)
         driver.machine.transitions.fence_shard(shard, 0, driver.now)
     driver.machine.handle_request(replace(driver.create_result(job), model=model))
     assert shard.record.model == (None if is_fenced else model)
+
+
+def test_first_leader_stores_the_founding_catalog():
+    driver = create_driver(6)
+    expected_value = driver.stored.pop(CATALOG_KEY)
+    driver.replace_leader()
+    assert driver.stored[CATALOG_KEY] == expected_value
+    assert msgspec.msgpack.decode(expected_value, type=Catalog) == driver.machine.versions.header.catalog
+
+
+def test_controller_cannot_lead_the_founding_catalog_of_another_specification():
+    driver = ControlDriver()
+    driver.config = replace(driver.config, ensemble=replace(driver.config.ensemble, seed=99))
+    with pytest.raises(RolledBackError, match="run that restore again"):
+        driver.replace_leader()

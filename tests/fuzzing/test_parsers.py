@@ -24,7 +24,7 @@ import pytest
 from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
 
-from expunge.catalog import resolve_catalog
+from expunge.catalog import create_default_catalog
 from expunge.config import Config, EnsembleConfig, ModelConfig, TrainingSpecification
 from expunge.data.objects.batches import decode_shard_range, encode_batch, find_shard_range
 from expunge.data.objects.segments import decode_segment, encode_segment
@@ -170,7 +170,7 @@ class ImmediateBatcher:
 )
 def test_predictor_http(data: bytes, feature_count: int, segment_size: int) -> None:
     status = Mock(**{"get_version.return_value": 1, "is_serving.return_value": True, "count_voters.return_value": 1})
-    status.get_catalog.return_value = resolve_catalog(None, Config())
+    status.get_catalog.return_value = create_default_catalog(Config().get_specification())
     routes = Routes(Authorizer(SECRETS), ImmediateBatcher(), status, feature_count)
     server, output = HttpServer(routes.route_request, HttpLimits(10), Mock()), io.BytesIO()
     connection = server.create_connection()

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from expunge.catalog import resolve_catalog
+from expunge.catalog import create_default_catalog
 from expunge.config import Config
 from expunge.data.tombstones.sealing import ResultCipher
 from expunge.formats import TOMBSTONE_BYTES, ErasureDetails, ErasureStatus, LedgerErasure, ShardResult
@@ -42,7 +42,11 @@ def test_user_of_an_earlier_erasure_in_the_same_ledger_entry_is_already_erased()
     shard = InMemoryShard()
     shard.ingest([create_record("a", 1)])
     shard.erase(first=["a"], second=["a"])
-    users = hash_users(["a"], SimpleNamespace(tombstone_key=shard.key), resolve_catalog(None, Config()).ensembles[0])
+    users = hash_users(
+        ["a"],
+        SimpleNamespace(tombstone_key=shard.key),
+        create_default_catalog(Config().get_specification()).ensembles[0],
+    )
     findings = {}
     for result in shard.train().results:
         details = ErasureDetails(ErasureStatus(result.erasure_id, 1, 1, 0, 5, 1, 2), [result])
@@ -63,7 +67,7 @@ def create_result(shard_index, weights_digest):
 
 
 def test_shard_is_not_called_empty_because_another_ensemble_has_retrained():
-    second = replace(resolve_catalog(None, Config()).ensembles[0], id=1)
+    second = replace(create_default_catalog(Config().get_specification()).ensembles[0], id=1)
     result = ResultCipher(KEY).seal_result(create_result(second.shard_indexes[0], b"\xab" * 32), bytes(8))
     text = render_user_receipt(result)
     assert f"{'ab' * 32} (ensemble second)" in text

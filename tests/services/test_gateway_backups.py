@@ -8,7 +8,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from expunge.catalog import resolve_catalog
+from expunge.catalog import create_default_catalog
 from expunge.cluster.backup import directory
 from expunge.cluster.credentials import generate_secrets
 from expunge.errors import EnsembleBusyError, ExpungeError
@@ -33,7 +33,7 @@ async def start_shard_backup(
         return None
 
     async def fetch_ensemble(name):
-        return resolve_catalog(None, create_config()).get_ensemble(name)
+        return create_default_catalog(create_config().get_specification()).get_ensemble(name)
 
     monkeypatch.setattr(backups, "ShardCopier", create_copier)
     pin = SimpleNamespace(id=1, snapshot=SimpleNamespace(ledger_head=LedgerHead()))

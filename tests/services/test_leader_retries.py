@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from expunge import formats, protocol
-from expunge.catalog import resolve_catalog
+from expunge.catalog import create_default_catalog
 from expunge.config import NodeConfig, ProcessSettings
 from expunge.errors import NotLeaderError, UnavailableError
 from expunge.services import leader_client
@@ -41,7 +41,7 @@ async def test_time_without_a_leader_counts_towards_the_deadline(settings):
         return [formats.ErasureStatus(request.erasures[0].id, 1, 1, 0)]
 
     leader = LeaderClient(SimpleNamespace(call=call_controller), settings)
-    ensemble, catalog = settings.config.ensemble, resolve_catalog(None, settings.config)
+    ensemble, catalog = settings.config.ensemble, create_default_catalog(settings.config.get_specification())
     context = SimpleNamespace(leader=leader, tombstone_key=bytes(32), ensemble=ensemble, catalog=catalog)
     service = ErasureService(context)
     async with asyncio.TaskGroup() as tasks:

@@ -7,7 +7,7 @@ from typing import NamedTuple
 from msgspec.msgpack import Decoder
 
 from expunge import formats
-from expunge.catalog import DEFAULT_ENSEMBLE_ID, Catalog, get_ensemble_id, resolve_catalog
+from expunge.catalog import DEFAULT_ENSEMBLE_ID, Catalog, create_default_catalog, get_ensemble_id
 from expunge.control.erasure import purge
 from expunge.control.state.entities import HEADER_KEY, BatchRecord, ErasureRecord, HeaderRecord, ShardRecord
 from expunge.control.state.shard_table import CATALOG_KEY
@@ -64,7 +64,7 @@ class Checker:
         self.counters = Counter()
         # The committed state.
         self.state, self.shards, self.batches, self.statuses, self.versions = {}, {}, {}, {}, {}
-        self.ensembles = resolve_catalog(None, cluster.config)
+        self.ensembles = create_default_catalog(cluster.config.get_specification())
         self.version = self.leader_term = self.commit_number = 0
         self.ledger_head = formats.LedgerHead()
         self.is_rolled_back = False
@@ -283,9 +283,7 @@ class Checker:
         is_unchanged = header.version == self.version and pages == self.versions[self.version].pages
         if not (is_unchanged or header.version == self.version + 1) or voters != expected_voters:
             raise ViolationError("P3", f"{header.version=} skips a version, or its pages differ from the shards")
-        if (header.catalog or self.ensembles) != self.ensembles or (
-            is_unchanged and self.ensembles.revision > self.version
-        ):
+        if header.catalog != self.ensembles or (is_unchanged and self.ensembles.revision > self.version):
             raise ViolationError("P3", f"{header.version=} lacks the committed catalog")
         checksums = {index: checksum for page in pages.values() for index, checksum in page.checksums.items()}
         if checksums != {index: self.shards[index].model.checksum for index in voters}:

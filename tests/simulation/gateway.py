@@ -4,7 +4,7 @@ import contextlib
 from array import array
 
 from expunge import formats, protocol
-from expunge.catalog import resolve_catalog
+from expunge.catalog import create_default_catalog
 from expunge.control.state.entities import encode_shard_indexes
 from expunge.errors import CatalogChangedError, ConflictError, ExpungeError, NotFoundError, UnavailableError
 from tests.simulation.controller import LeaderCaller
@@ -23,7 +23,7 @@ class Gateway(LeaderCaller):
         self._loop = SimulatedLoop(self)
         self._ledger = CheckedLedger(cluster, self._loop)
         self._waiting_erasures = []
-        self._ensembles = resolve_catalog(None, cluster.config).ensembles
+        self._ensembles = create_default_catalog(cluster.config.get_specification()).ensembles
         self.open_operation_count = 0
         self.start_task(self._follow_changes)
 
@@ -42,7 +42,7 @@ class Gateway(LeaderCaller):
             reference = self.cluster.catalog.create_object(key, accepted_records)
             is_written = bool(accepted_records) and await write_objects(self, [reference])
             batch_object = formats.BatchObject(reference, 0, b"") if is_written else None
-            ensembles = resolve_catalog(attempt.catalog, self.cluster.config).ensembles
+            ensembles = attempt.catalog.ensembles
             shard_indexes, routes = create_routes(ensembles, [user for user, _ in accepted_records])
             is_bulk = self.random.random() < 0.1
             user_prefixes = None if is_bulk else array("I", [user for user, _ in accepted_records]).tobytes()

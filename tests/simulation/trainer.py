@@ -1,7 +1,6 @@
 """A trainer. A model is the set of records that it was trained on, so the checker can tell whose data it holds."""
 
 from expunge import formats, protocol
-from expunge.catalog import resolve_catalog
 from tests.simulation.controller import LeaderCaller
 from tests.simulation.ensembles import create_routes, get_shard_index
 from tests.simulation.store import write_objects
@@ -58,7 +57,7 @@ class Trainer(LeaderCaller):
         if self.name == self.cluster.failing_trainer_name or job.kind == self.cluster.failing_job_kind:
             raise JobError("a fault makes this job fail")
         snapshot = job.snapshot
-        ensemble = job.ensemble or resolve_catalog(None, self.cluster.config).get_ensemble(None)
+        ensemble = job.ensemble
         erased_users = self.select_erased_users(snapshot)
         old_keys = self._read_object(snapshot.manifest.key).listed_keys if snapshot.manifest else {}
         old_rows = self._read_object(old_keys["segment"]).records if "segment" in old_keys else {}

@@ -13,6 +13,7 @@ import pyarrow as pa
 from blake3 import blake3
 from msgspec.structs import replace
 
+from expunge.catalog import create_default_catalog
 from expunge.config import EnsembleConfig, TrainingSpecification
 from expunge.data.objects.batches import encode_batch
 from expunge.data.objects.checksums import matches_digest
@@ -189,7 +190,8 @@ class InMemoryShard:
         )
 
     def create_job(self, kind: JobKind, erasure_sequence: int | None = None) -> Job:
-        return Job(next(self._attempt_ids), kind, self.create_snapshot(erasure_sequence))
+        ensemble = create_default_catalog(self.specification).get_ensemble(None)
+        return Job(next(self._attempt_ids), kind, self.create_snapshot(erasure_sequence), ensemble)
 
     def create_context(self, job: Job, **options: Any) -> JobContext:
         defaults = {"commit_checkpoints": self.commit_checkpoints, "model": load_model(self.specification)}

@@ -8,14 +8,16 @@ the leader's timeout. Its takeover succeeds only if the state is still the same 
 from collections.abc import Mapping
 from dataclasses import dataclass
 
+from expunge.catalog import create_default_catalog
 from expunge.config import Config
 from expunge.control.erasure.stored_erasures import StoredErasures
 from expunge.control.erasure.tracker import ErasureTracker
 from expunge.control.shards import load_shards
 from expunge.control.state.entities import ERASURE_PREFIX, HEADER_KEY, RESULT_PREFIX, HeaderRecord
-from expunge.control.state.shard_table import ShardTable
+from expunge.control.state.shard_table import CATALOG_KEY, ShardTable
 from expunge.control.state.write_batch import WriteBatch, load_values
 from expunge.data.tombstones.sealing import RouteCipher
+from expunge.errors import RolledBackError
 from expunge.format_versions import CONTROL_STATE_FORMAT
 
 
@@ -62,6 +64,13 @@ class StateLoader:
         header = next(load_values(values, HEADER_KEY, HeaderRecord), HeaderRecord())
         CONTROL_STATE_FORMAT.check_version(header.format_version, "the control state")
         write_batch, shards = WriteBatch(), load_shards(values, config, now)
+        if CATALOG_KEY not in values:
+            write_batch.save(CATALOG_KEY, shards.catalog)
+        elif not shards.catalog.revision and shards.catalog != create_default_catalog(config.get_specification()):
+            raise RolledBackError(
+                "the catalog has another specification than the cluster's identity, because a restore was interrupted."
+                " Stop the cluster and run that restore again"
+            )
         erasures = ErasureTracker(
             write_batch, values, shards, self._tombstone_key, config.erasure.deadline_seconds, now
         )

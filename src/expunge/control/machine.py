@@ -214,7 +214,7 @@ class ControlMachine:
                 ledger_head, cutoff_day = self.header.ledger_head, self.retention.compute_due_cutoff(self.unix_time)
                 self.ingest.open_attempt(attempt_id, ledger_head.sequence, self.now, request.is_bulk, cutoff_day)
                 nodes = self.membership.list_storage_nodes()
-                return protocol.IngestAttempt(attempt_id, ledger_head, nodes, self.shards.stored_catalog, cutoff_day)
+                return protocol.IngestAttempt(attempt_id, ledger_head, nodes, self.shards.catalog, cutoff_day)
             case protocol.CommitBatch():
                 batch_number = self._commit_batch(request, self.ingest.close_attempt(request.attempt_id))
                 self.header.change_number += request.object is not None
@@ -435,12 +435,12 @@ class ControlMachine:
         )
 
     def _create_job(self, shard: Shard, kind: JobKind) -> protocol.Job:
-        catalog, target_ids = self.shards.stored_catalog, shard.record.copy_target_ids if kind == "copy" else ()
+        target_ids = shard.record.copy_target_ids if kind == "copy" else ()
         return protocol.Job(
             self._create_attempt_id(),
             kind,
             create_snapshot(shard, kind, self.header),
-            catalog.find_ensemble(get_ensemble_id(shard.record.index)) if catalog else None,
+            self.shards.ensembles[get_ensemble_id(shard.record.index)],
             tuple(filter(None, map(self.shards.catalog.find_ensemble, target_ids))),
         )
 
@@ -494,5 +494,5 @@ class ControlMachine:
             list({batch.object.reference for batch in batches}),
             self.membership.list_storage_nodes(),
             self.unread_data,
-            catalog=self.shards.stored_catalog,
+            catalog=self.shards.catalog,
         )

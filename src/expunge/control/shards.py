@@ -15,7 +15,7 @@ from collections.abc import Collection, Iterable, Mapping
 
 from msgspec.structs import replace
 
-from expunge.catalog import Catalog, resolve_catalog
+from expunge.catalog import Catalog, create_default_catalog
 from expunge.config import Config
 from expunge.control.erasure.tracker import ErasureTracker
 from expunge.control.ingest import MAX_SHARD_BATCHES, IngestTracker
@@ -57,7 +57,9 @@ def load_shards(stored: Mapping[str, bytes], config: Config, now: float) -> Shar
         )
         for record in load_values(stored, SHARD_PREFIX, ShardRecord)
     )
-    return ShardTable(resolve_catalog(next(load_values(stored, CATALOG_KEY, Catalog), None), config), shards)
+    # It is absent before the first commit, and where a release before 0.8.0 had the founding catalog.
+    catalog = next(load_values(stored, CATALOG_KEY, Catalog), None)
+    return ShardTable(catalog or create_default_catalog(config.get_specification()), shards)
 
 
 def create_snapshot(shard: Shard, kind: JobKind, header: HeaderRecord) -> ShardSnapshot:

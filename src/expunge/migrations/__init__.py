@@ -18,6 +18,7 @@ These readers are elsewhere, because their data cannot be converted or because t
     receipt, formats 1 to 4                privacy/signing.py; it is signed
     weights of subword version 1           models/; an ensemble keeps its model version
     batch, format 1                        data/objects/batches.py; still written for records without revisions
+    no stored founding catalog             control/shards.py and services/predictor/versions.py derive it
     log entry without a checksum           storage/metadata/commit_log.py
     disk id without an objects id          services/store/node_directory.py
     user id that was never checked         services/gateway/id_scan.py

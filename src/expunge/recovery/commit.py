@@ -74,7 +74,7 @@ def create_recovery_commit(evidence: Evidence, plan: RecoveryPlan) -> Changes:
     # The lost history used the attempt ids that follow the old state's, and object keys are never reused.
     header.reserved_attempt_id, header.saved_at = plan.get_last_attempt_id(evidence.inventory), evidence.unix_time
     write_batch.save(HEADER_KEY, header)
-    write_batch.save(CATALOG_KEY, shards.stored_catalog)
+    write_batch.save(CATALOG_KEY, shards.catalog)
     write_batch.save(UNREAD_DATA_KEY, plan.unread_data)
     for disk_id, has_unread_data in sorted(_select_findings(evidence, plan).items()):
         save_finding(write_batch, disk_id, has_unread_data)

@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 from functools import cached_property
 from typing import NamedTuple
 
-from expunge.catalog import Catalog, EnsembleDefinition
+from expunge.catalog import Catalog, EnsembleDefinition, create_default_catalog
 from expunge.config import Config, NodeConfig
 from expunge.control.nodes.membership import MemberRecord
 from expunge.control.shards import load_shards
@@ -83,6 +83,8 @@ class OldState:
         self.commit_number = commit_number
         self.header = next(load_values(stored, HEADER_KEY, HeaderRecord), HeaderRecord())
         self.shards: ShardTable = load_shards(stored, config, 0)
+        if not self.shards.catalog.revision:  # A restore may give an empty cluster the specification of its backup.
+            self.shards.apply_catalog(create_default_catalog(config.get_specification()))
         self.batches: list[Batch] = [record.batch for record in load_values(stored, BATCH_PREFIX, BatchRecord)]
         self.version_history: VersionHistory = VersionTracker(WriteBatch(), stored, self.shards).get_history()
         self.unread_data = next(load_values(stored, UNREAD_DATA_KEY, UnreadData), None)

@@ -13,7 +13,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from expunge.catalog import DEFAULT_ENSEMBLE_ID, Catalog, EnsembleDefinition, get_ensemble_id, resolve_catalog
+from expunge.catalog import DEFAULT_ENSEMBLE_ID, Catalog, EnsembleDefinition, create_default_catalog, get_ensemble_id
 from expunge.data.objects.object_kinds import get_object_kind
 from expunge.errors import InvalidInputError
 from expunge.formats import EPOCH_SHIFT, ShardCopy, parse_object_key, parse_shard_group
@@ -81,7 +81,7 @@ class ShardPlan:
 def plan_shards(evidence: Evidence, history: History) -> ShardPlan:
     old_state, inventory, consent = evidence.metadata, evidence.inventory, evidence.consent
     # A disk without a catalog has the founding one.
-    catalogs = [old_state.shards.catalog, resolve_catalog(None, evidence.config)]
+    catalogs = [old_state.shards.catalog, create_default_catalog(evidence.config.get_specification())]
     # Any later catalog than the last commit's describes unread objects.
     catalogs += [] if consent.discards_unread_data and _is_metadata_current(evidence) else inventory.catalogs
     # A lost history that no archive has revealed can have higher revisions, but these two fields follow the clock.

@@ -12,6 +12,7 @@ from typing import Protocol
 
 from msgspec.structs import replace
 
+from expunge.catalog import EnsembleDefinition, get_ensemble_id
 from expunge.config import TrainingSpecification
 from expunge.data.objects.shard_manifest import CheckpointEntry, Segment, ShardManifest
 from expunge.data.tombstones.index import TombstoneIndex
@@ -76,8 +77,9 @@ class ShardCopier(ObjectAccess):
         The new manifest keeps the `erasure_sequence` of the old one, so the next train job reports the later erasures.
         With `hides_last_job` it gets that of `snapshot` if there is nothing to report.
         """
+        ensemble = EnsembleDefinition(get_ensemble_id(snapshot.shard_index), "", self.specification)
         context = JobContext(
-            job=Job(self.attempt_id, "rewrite", snapshot),
+            job=Job(self.attempt_id, "rewrite", snapshot, ensemble),
             specification=self.specification,
             objects=self,
             tombstones=self.tombstones,

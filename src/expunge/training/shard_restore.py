@@ -162,8 +162,9 @@ class ShardRestorer:
         self, copy: ShardCopy, target: EnsembleDefinition, attempt_id: int, objects: ObjectAccess
     ) -> list[BatchObject]:
         """Run a copy job on the restored `copy`, and return its batches for the shards of `target`."""
+        source = EnsembleDefinition(get_ensemble_id(copy.shard_index), "", self.specification)
         context = JobContext(
-            job=Job(attempt_id, "copy", self._create_snapshot(copy.shard_index, copy), copy_targets=(target,)),
+            job=Job(attempt_id, "copy", self._create_snapshot(copy.shard_index, copy), source, (target,)),
             specification=self.specification,
             objects=objects,
             tombstones=self.tombstones,

@@ -5,7 +5,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from expunge.config import EnsembleConfig
+from expunge.catalog import create_default_catalog
+from expunge.config import EnsembleConfig, TrainingSpecification
 from expunge.data.objects.batches import encode_batch
 from expunge.data.records.json_records import decode_json_records
 from expunge.data.tombstones.index import TombstoneIndex
@@ -33,7 +34,7 @@ async def placed(tmp_path, monkeypatch):
     batch = encode_batch(table, {0: ENSEMBLE}, bytes(16), TombstoneIndex(bytes(16)), 0)
     async with run_store_cluster(tmp_path, NODE_COUNT) as cluster:
         objects = cluster.open_objects()
-        attempt = IngestAttempt(1, LedgerHead(), cluster.nodes)
+        attempt = IngestAttempt(1, LedgerHead(), cluster.nodes, create_default_catalog(TrainingSpecification(ENSEMBLE)))
         placement = batch_placement.BatchPlacement()
         placement.start_writes(objects, batch, BATCH_KEY, attempt)
         reference = await objects.put(BATCH_KEY, batch.data)

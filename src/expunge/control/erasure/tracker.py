@@ -119,10 +119,10 @@ class ErasureTracker:
 
     def apply_catalog(self) -> None:
         """Call this after a change of the catalog. The new dispatcher gets every pending erasure as admitted."""
-        catalog, promoted = self._shards.stored_catalog, self._shards.promoted
-        self._ensembles = tuple((item.id, item.name) for item in catalog.ensembles) if catalog else ()
+        catalog, promoted = self._shards.catalog, self._shards.promoted
+        self._ensembles = tuple((item.id, item.name) for item in catalog.ensembles) if catalog.revision else ()
         self._single_shard_lists = (
-            {} if catalog else {encode_shard_indexes([shard.record.index]): [shard] for shard in promoted}
+            {} if catalog.revision else {encode_shard_indexes([shard.record.index]): [shard] for shard in promoted}
         )
         self.untrained_shards = {shard.record.index: shard for shard in promoted if shard.untrained}
         self._admitted = [erasure for erasure in self.unfinished.values() if erasure.unclean_count]
@@ -133,7 +133,9 @@ class ErasureTracker:
             record = stored.get_record()
             if record.status.deadline_seconds is None:  # A restore or release 0.1.0 created the record.
                 record = replace(record, status=replace(record.status, deadline_seconds=self._deadline_seconds))
-            if self._ensembles and not record.status.ensembles and record.status.retrained_at is None:
+            # The ledger does not replace its copy of a status with another of the same state.
+            has_copy = record.status.acknowledged_at is not None or record.pending_times
+            if self._ensembles and not record.status.ensembles and not has_copy:
                 record = replace(record, status=replace(record.status, ensembles=self._ensembles))
             erasure = self._track_erasure(record, stored.routes, now, unix_time, is_individual=False)
             erasure.results += stored.results.values()
@@ -501,6 +503,9 @@ class ErasureTracker:
         status, times = erasure.record.status, erasure.record.pending_times or {}
         if getattr(status, field_name) is None and field_name not in times:
             erasure.record.pending_times = times | {field_name: unix_time}
+            if field_name == "retrained_at" and not status.ensembles and _has_matches_outside_default(erasure):
+                # A restore has brought these ensembles, and their records, since the acknowledgment.
+                erasure.record.status = replace(status, ensembles=self._ensembles)
             self._write_batch.save(get_erasure_key(status.id), erasure.record)
             self.uncopied[status.id] = erasure
 
@@ -527,6 +532,10 @@ class ErasureTracker:
             if len(self._feed) > MAX_FEED_LENGTH:
                 del self._feed[: MAX_FEED_LENGTH // 2]
                 self._feed_start += MAX_FEED_LENGTH // 2
+
+
+def _has_matches_outside_default(erasure: Erasure) -> bool:
+    return any(result.matched_records for result in erasure.results if result.ensemble_id != DEFAULT_ENSEMBLE_ID)
 
 
 def _compute_pending_changes(erasure: Erasure) -> dict[str, Any]:

@@ -50,9 +50,7 @@ def _answer_gateway(
     cursor, nodes = machine.erasures.get_feed_cursor(), machine.membership.list_storage_nodes()
     polls = (predictor.poll for predictor in machine.predictors.list_serving())
     worker_urls = tuple(sorted({poll.url for poll in polls if protocol.is_worker_name(poll.node_name)}))
-    return protocol.ErasureChanges(
-        machine.leader_term, cursor, statuses, nodes, worker_urls, machine.shards.stored_catalog
-    )
+    return protocol.ErasureChanges(machine.leader_term, cursor, statuses, nodes, worker_urls, machine.shards.catalog)
 
 
 def _answer_trainer(

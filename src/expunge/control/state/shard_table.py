@@ -7,7 +7,6 @@ from collections.abc import Collection, Iterable, Iterator
 from expunge.catalog import DEFAULT_ENSEMBLE_ID, Catalog, Routes
 from expunge.control.state.entities import Shard, ShardRecord, decode_shard_indexes
 
-# Absent while the catalog is the founding one.
 CATALOG_KEY = "catalog"
 
 
@@ -40,8 +39,7 @@ class ShardTable(Collection[Shard]):
     def apply_catalog(self, catalog: Catalog) -> None:
         """Add the empty shards of new ensembles, and remove the shards of deleted ones."""
         self.catalog = catalog
-        # The value for messages and for the metadata store.
-        self.stored_catalog = catalog if catalog.revision else None
+        self.ensembles = {ensemble.id: ensemble for ensemble in catalog.ensembles}
         self.by_ensemble: dict[int, list[Shard]] = {}
         for ensemble in catalog.ensembles:
             shards = [self._shards.get(index) or Shard(ShardRecord(index)) for index in ensemble.shard_indexes]

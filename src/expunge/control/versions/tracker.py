@@ -111,7 +111,7 @@ class VersionTracker:
             version if index in changed_pages else self.header.page_versions[index] for index in self._pages
         ]
         self._changed_pages = set()
-        catalog, checksums = self._shards.stored_catalog, dict(self._page_checksums)
+        catalog, checksums = self._shards.catalog, dict(self._page_checksums)
         self.header = VersionHeader(version, page_versions, self._threshold, catalog=catalog, page_checksums=checksums)
         header_checksum = self._publish_value(VERSION_KEY, msgspec.msgpack.encode(self.header))
         self._write_batch.publish(VERSION_CHECKSUM_KEY, header_checksum)

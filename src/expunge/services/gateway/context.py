@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 from starlette.requests import Request as HttpRequest
 
-from expunge.catalog import Catalog, EnsembleDefinition, resolve_catalog
+from expunge.catalog import Catalog, EnsembleDefinition, create_default_catalog
 from expunge.config import ProcessSettings
 from expunge.errors import UnavailableError
 from expunge.protocol import GetCatalog, GetLedgerHead, Reply, Request
@@ -28,7 +28,7 @@ class GatewayContext:
             settings.config.get_specification().ensemble, user_id_pattern=settings.config.ensemble.user_id_pattern
         )
         # It may be outdated. The leader refuses an erasure that was routed by one that lacks an ensemble.
-        self.catalog = resolve_catalog(None, settings.config)
+        self.catalog = create_default_catalog(settings.config.get_specification())
         self.tombstone_key = bytes.fromhex(settings.secrets.tombstone_key)
         self._pool = RpcPool(settings.secrets.internal_token, settings.config.cluster.tls)
         self.leader = LeaderClient(self._pool, settings)

@@ -96,7 +96,7 @@ class ErasureService:
                 changes = await self._context.leader.call(PollErasureChanges(leader_term, cursor))
                 self._leader_contact_time = time.monotonic()
                 self._context.nodes = changes.nodes
-                self._context.catalog = changes.catalog or self._context.catalog
+                self._context.catalog = changes.catalog
                 self._context.worker_predictor_urls = changes.worker_predictor_urls
                 if changes.statuses is None:
                     await self._look_up_group(list(self._waiters))

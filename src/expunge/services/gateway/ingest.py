@@ -8,7 +8,7 @@ import msgspec
 import pyarrow as pa
 
 from expunge.api import ClusterStatus, IngestResult
-from expunge.catalog import DEFAULT_ENSEMBLE_ID, get_layouts
+from expunge.catalog import get_layouts
 from expunge.control.ingest import MAX_BATCH_USER_COUNT
 from expunge.data.objects.batches import EncodedBatch, encode_batch
 from expunge.data.records.arrow_records import ArrowBody
@@ -121,7 +121,7 @@ class Ingestor:
     async def _write_batch(self, table: pa.Table, attempt: IngestAttempt) -> tuple[EncodedBatch, BatchObject | None]:
         context = self._context
         tombstones = await context.tombstones.load_index(attempt.ledger_head)
-        layouts = get_layouts(attempt.catalog.ensembles) if attempt.catalog else {DEFAULT_ENSEMBLE_ID: context.ensemble}
+        layouts = get_layouts(attempt.catalog.ensembles)
         batch = await asyncio.to_thread(
             encode_batch,
             table,

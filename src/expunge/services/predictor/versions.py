@@ -11,7 +11,7 @@ that names one waits until that ensemble has reached the version that was applie
 from collections.abc import Callable, Mapping
 from typing import NamedTuple
 
-from expunge.catalog import Catalog, resolve_catalog
+from expunge.catalog import Catalog, create_default_catalog
 from expunge.config import Config
 from expunge.control.quorum.lease import MAX_INACTIVE_VERSION_COUNT, NO_VERSION, Lease
 from expunge.formats import VersionHeader, VoterPage
@@ -34,7 +34,7 @@ class LoadedEnsemble(NamedTuple):
 class VersionLoader:
     def __init__(self, config: Config, lease: Lease, resources: LoaderResources) -> None:
         # These two are those of the applied version.
-        self.catalog = self._default_catalog = resolve_catalog(None, config)
+        self.catalog = self._default_catalog = create_default_catalog(config.get_specification())
         self.promoted: LoadedEnsemble | None = None
         self.known_prefetch_number = 0
         # Called when a value of the predictor's polls or rounds may have changed, such as the confirmed version.

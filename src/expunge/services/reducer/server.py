@@ -9,7 +9,7 @@ import contextlib
 import gc
 from typing import Any
 
-from expunge.catalog import MAX_ENSEMBLE_COUNT, EnsembleDefinition, get_ensemble_id, resolve_catalog
+from expunge.catalog import MAX_ENSEMBLE_COUNT, EnsembleDefinition, create_default_catalog, get_ensemble_id
 from expunge.config import NodeConfig, ProcessSettings
 from expunge.errors import ExpungeError, ForbiddenError, InvalidInputError, UnavailableError
 from expunge.formats import ClusterIdentity, is_model_key, parse_object_key, parse_shard_group
@@ -54,7 +54,7 @@ class Reducer:
         cluster = settings.config.cluster
         self._settings = settings
         self._pool = pool
-        self._catalog = resolve_catalog(None, settings.config)
+        self._catalog = create_default_catalog(settings.config.get_specification())
         self._trials: dict[int, asyncio.Task[None]] = {}
         self._objects = open_object_store(settings, pool)
         self._models: ModelReader[Buffer] = ModelReader(self._objects.get)

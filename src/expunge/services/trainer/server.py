@@ -11,7 +11,7 @@ from collections import defaultdict, deque
 from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 
-from expunge.catalog import DEFAULT_ENSEMBLE_ID, EnsembleDefinition, is_plug_in, resolve_catalog
+from expunge.catalog import DEFAULT_ENSEMBLE_ID, EnsembleDefinition, create_default_catalog, is_plug_in
 from expunge.config import ProcessSettings
 from expunge.errors import AttemptClosedError, ExpungeError, InvariantError, UnavailableError
 from expunge.formats import LedgerHead, ObjectReference
@@ -97,7 +97,7 @@ class Trainer:
         self._audit_ledger = audit_ledger
         self._local_objects = local_objects
         self._id = f"{settings.node.name}/{settings.process_index}/{secrets.token_hex(8)}"
-        self._default_ensemble = resolve_catalog(None, settings.config).get_ensemble(None)
+        self._default_ensemble = create_default_catalog(settings.config.get_specification()).get_ensemble(None)
         self._identity = create_identity(settings)
         # By ensemble id: the built-in models, the plug-ins' processes, and the running conformance checks.
         self._models: dict[int, Model] = {}
@@ -218,7 +218,7 @@ class Trainer:
 
     async def _run_job(self, job: Job) -> Request[None]:
         loop = asyncio.get_running_loop()
-        ensemble = job.ensemble or self._default_ensemble
+        ensemble = job.ensemble
 
         has_state = job.kind in ("train", "audit")
         calls_plug_in = has_state and is_plug_in(ensemble.specification)
