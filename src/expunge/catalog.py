@@ -82,7 +82,7 @@ class EnsembleDefinition(Struct, frozen=True, array_like=True):
 
 
 class Catalog(Struct, frozen=True, array_like=True):
-    """A message or a stored value has None in place of the founding catalog, which each process derives itself."""
+    """The control state has it from the first commit on, and the leader sends it to the other processes."""
 
     # The version that last changed the catalog, or 0 for the founding one.
     revision: int
@@ -122,10 +122,6 @@ def create_built_in_specification(specification: TrainingSpecification) -> Train
 
 def is_plug_in(specification: TrainingSpecification) -> bool:
     return ":" in specification.model.name
-
-
-def resolve_catalog(catalog: Catalog | None, config: Config) -> Catalog:
-    return catalog or create_default_catalog(config.get_specification())
 
 
 def get_layouts(ensembles: Iterable[EnsembleDefinition]) -> Layouts:

@@ -182,7 +182,7 @@ class ErasureStatus(Message, frozen=True):
     requested_at: float | None = None
     # The results of some jobs were lost with the metadata, so `matched_records` is only a lower bound.
     has_partial_counts: bool = False
-    # The id and the name of each ensemble at admission. Empty while the catalog was the founding one.
+    # The id and the name of each ensemble at admission. Empty for the founding catalog, so a receipt names none.
     ensembles: tuple[tuple[int, str], ...] = ()
     # The epoch of the last recovery that took `purged` back, because the records had returned with old disks.
     reopened_epoch: int = 0
@@ -248,6 +248,7 @@ class VersionHeader(Message, frozen=True):
     # Unused. Stored headers have values at these indexes.
     reserved_countdown: tuple[float, float] | None = None
     reserved: int = 0
+    # None before the first version, and where a release before 0.8.0 had the founding catalog.
     catalog: Catalog | None = None
     # By index, the checksum of the stored value of each page that release 0.5.0 or a later one has written.
     page_checksums: dict[int, bytes] = field(default_factory=dict)

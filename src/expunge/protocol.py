@@ -80,8 +80,8 @@ class Job(Message, frozen=True):
     attempt_id: int
     kind: JobKind
     snapshot: ShardSnapshot
-    # The shard's ensemble. None while the catalog is the founding one.
-    ensemble: EnsembleDefinition | None = None
+    # The shard's ensemble.
+    ensemble: EnsembleDefinition
     copy_targets: tuple[EnsembleDefinition, ...] = ()
     # The job is expected to take a few milliseconds, so its trainer gets several at once, without AnnounceJobEnd.
     is_pipelined: bool = False
@@ -370,6 +370,7 @@ class SweepView(Message, frozen=True):
     # These two concern the receiving store alone. `control/nodes/membership.py` defines the terms.
     is_draining: bool = False
     previous_directories: tuple[str, ...] = ()
+    # None only before a store's first view.
     catalog: Catalog | None = None
     delta: SweepDelta | None = None
     # The successor of `PollSweep.disk_list`, or empty if that is current.
@@ -436,7 +437,7 @@ class IngestAttempt(Message, frozen=True):
     ledger_head: LedgerHead
     nodes: list[NodeConfig]
     # The batch holds its records in the layout of each of these ensembles.
-    catalog: Catalog | None = None
+    catalog: Catalog
     cutoff_day: int = 0
 
 
@@ -497,8 +498,8 @@ class ErasureChanges(Message, frozen=True):
     cursor: int
     statuses: list[ErasureStatus] | None
     nodes: list[NodeConfig]
-    worker_predictor_urls: tuple[str, ...] = ()
-    catalog: Catalog | None = None
+    worker_predictor_urls: tuple[str, ...]
+    catalog: Catalog
 
 
 class PollErasureChanges(Request[ErasureChanges], frozen=True):
