@@ -142,6 +142,7 @@ before the split into subpackages.
 - [The supervisor](decisions/supervisor.md)
 - [One systemd unit for each node](decisions/systemd-deployment.md)
 - [Rotating secrets](decisions/secret-rotation.md)
+- [One package for old formats, and a catalog that is always stored](decisions/migrations.md)
 - [Proxies, ports and read-only installations](decisions/proxies-and-start-up.md)
 
 ## Testing, and what it found
