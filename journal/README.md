@@ -184,6 +184,7 @@ before the split into subpackages.
 - [A slow prediction request gets 503 under frequent erasures](bugs/serving-slow-request-fails-under-erasures.md)
 - [Without a leader, a restarted predictor waits if the metadata store lacks the active version](bugs/serving-store-lacks-active-version.md)
 - [A request can make an unpromoted plug-in stop a predictor](bugs/serving-candidate-crashes-predictor.md)
+- [A third copy that is still being written makes the health `degraded`](bugs/status-copy-in-flight-degrades.md)
 
 ## Stated limits
 
@@ -194,6 +195,7 @@ No program can decide these cases. Each entry has the argument.
 
 ## Fixed bugs
 
+- [The health is `down` during a first import, and the status omits untrained records and the ids of a wave](bugs/status-first-import-is-down.md)
 - [A replaced cluster that starts with its last state misses the erasures of its replacement](bugs/archive-snapshot-misses-replacement.md)
 - [An empty volume in a new container applies the erasures of a rehearsal at its path](bugs/archive-empty-volume-applies-rehearsal.md)
 - [A cloned disk at the same path writes its original's archive](bugs/archive-cloned-disk.md)

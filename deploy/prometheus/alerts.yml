@@ -109,7 +109,9 @@ groups:
           summary: Only {{ $value | humanizePercentage }} of the shards with records vote.
 
       - alert: ExpungeNoVoters
-        expr: max without (instance) (expunge_voting_shards == 0 and expunge_nonempty_shards > 0)
+        expr: |
+          max without (instance) (expunge_voting_shards == 0 and expunge_nonempty_shards > 0)
+          unless max without (instance, code, level) (expunge_problem{code="first_training"}) == 1
         for: 1m
         labels: { severity: critical }
         annotations:

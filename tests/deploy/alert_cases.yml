@@ -94,6 +94,20 @@ tests:
           - { labels: '{alertname="ExpungeNoVoters"}', value: 1 }
           - { labels: '{alertname="ExpungePredictionsFailing"}', value: 1 }
 
+  - name: a first import, whose training then fails
+    interval: 1m
+    input_series:
+      - { series: 'expunge_voting_shards{instance="a"}', values: 0x15 }
+      - { series: 'expunge_nonempty_shards{instance="a"}', values: 16x15 }
+      - { series: 'expunge_problem{instance="a", code="first_training", level="notice"}', values: 1x5 0x9 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 5m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 10m
+        exp_samples: [{ labels: '{alertname="ExpungeNoVoters"}', value: 1 }]
+
   - name: one machine down, then all
     interval: 1m
     input_series:

@@ -78,7 +78,8 @@ def test_page_follows_a_wave_a_timed_out_node_and_a_lost_leader(start_cluster, p
         send_request(description.gateway_urls[0], "POST", "/v1/erasures", description.token, body, headers)
         expect(page.locator("#shards .pending, #shards .replacing")).to_have_count(3)
         expect(page.locator("#voters")).to_have_text("3 of 4")
-        expect(page.locator("#deadline-text")).to_contain_text("1 queued. The oldest is")
+        expect(page.locator("#deadline-text")).to_contain_text("Queued: 1 request(s), 99 ids of a wave. The")
+        expect(page.locator("#queued")).to_have_text("1 request(s), 99 ids of a wave")
         page.locator("#shards div").nth(get_shard_index("u0")).hover()
         expect(page.locator("#shard-details")).to_contain_text(f"Shard {get_shard_index('u0')}: dropped")
         expect(page.locator("#shard-details")).to_contain_text("dropped for an erasure")
@@ -179,3 +180,18 @@ def test_page_keeps_the_floor_before_a_promotion_and_fits_a_phone(cluster, page)
     for table in page.locator("table").all():
         assert table.evaluate("table => table.parentElement.scrollWidth <= table.parentElement.clientWidth")
     assert page.evaluate("document.documentElement.scrollWidth") == 360
+
+
+def test_page_shows_the_batches_of_a_first_import(start_cluster, page):
+    cluster = start_cluster(create_config())
+    description = cluster.read_description()
+    page.goto(description.gateway_urls[0])
+    sign_in(page, description.monitor_token)
+    records = create_records()
+    cluster.signal_processes(signal.SIGSTOP, role="trainer")
+    with cluster.create_client() as client:
+        client.ingest(records)
+    expect(page.locator("#summary")).to_contain_text("0 records, and 1 batch(es) that await training")
+    expect(page.locator("#warnings")).to_contain_text("No shard has been trained yet")
+    cluster.signal_processes(signal.SIGCONT)
+    expect(page.locator("#summary")).to_contain_text(f"{len(records):,} records · leader")

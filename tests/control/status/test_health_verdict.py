@@ -96,6 +96,17 @@ def test_missed_deadline_outlasts_its_erasure_and_its_leader():
         assert get_verdict(driver) == expected
 
 
+def test_first_import_is_healthy_before_any_shard_is_trained():
+    driver = ControlDriver()
+    driver.stored = {}
+    driver.replace_leader()
+    driver.ingest_batch(range(8))
+    send_reports(driver)
+    assert get_verdict(driver) == ("healthy", ["first_training"])
+    driver.machine.shards.promoted[0].error = "the model raised an error"
+    assert get_verdict(driver) == ("down", ["no_voters", "jobs_failing"])
+
+
 def test_first_import_is_not_below_the_vote_floor():
     driver = ControlDriver(trained_shard_count=1)
     driver.ingest_batch(range(8))

@@ -55,6 +55,7 @@ def format_summary(status: ClusterStatus) -> str:
     unpurged = f"{status.unpurged_erasures:,} not purged"
     if status.unpurged_erasures:
         unpurged += f" (oldest {status.oldest_unpurged_seconds:.0f} s)"
+    pending = f", and {status.unfolded_batches:,} batch(es) that await training" if status.unfolded_batches else ""
     return format_table(
         [
             ("Health", status.health),
@@ -64,7 +65,7 @@ def format_summary(status: ClusterStatus) -> str:
             *([("Ensemble", status.ensemble)] if has_other_ensembles(status) else []),
             ("Voting", f"{status.voting_shards:,} of {status.total_shards:,} shards"),
             ("Predictions", f"{status.predictions_per_second:,.0f} a second"),
-            ("Records", f"{status.record_count:,}"),
+            ("Records", f"{status.record_count:,}{pending}"),
             *([("Retention", format_retention(status.retention, status.undated_count))] if status.retention else []),
             ("Erasures", f"{queued}, {unpurged}"),
             *([("Wave", format_wave(status.wave, status.estimated_recovery_seconds))] if status.wave else []),

@@ -65,6 +65,7 @@ PROBLEM_SEVERITIES: dict[str, Severity] = {
     "node_draining": "notice",
     "quorum_changing": "notice",
     "no_records": "notice",
+    "first_training": "notice",
 }
 # A process that has not polled the leader for this long counts as down.
 CONTACT_TIMEOUT_SECONDS = 3
@@ -191,6 +192,8 @@ def _list_shard_problems(status: ClusterStatus) -> Iterator[Problem]:
     trained_count = sum(shard.training_count > 0 for shard in nonempty_shards)
     if not nonempty_shards:
         yield create_problem("no_records", "The cluster has no records. Predictions fail until some are imported.")
+    elif not status.voting_shards and not any(shard.training_count or shard.error for shard in status.shards):
+        yield create_problem("first_training", "No shard has been trained yet. Predictions start once one is.")
     elif not status.voting_shards:
         yield create_problem("no_voters", "No shard votes, so predictions fail until one is trained.")
     elif trained_count and status.voting_shards / trained_count < status.min_voting_share:

@@ -79,15 +79,28 @@ function showFailure(error) {
   showState("No gateway", "failed", [{ message, severity: "down" }], warnings);
 }
 
+// One erasure is one request, which can name thousands of ids.
+function describeQueue(status) {
+  const waveIdCount = status.wave ? status.wave.id_count - status.wave.acknowledged_id_count : 0;
+  const requests = `${formatCount(status.queued_erasures)} request(s)`;
+  return waveIdCount ? `${requests}, ${formatCount(waveIdCount)} ids of a wave` : requests;
+}
+
+// The leader learns a batch's record count from the jobs that read it, since a record may replace an earlier one.
+function describeRecords(status) {
+  const records = `${formatCount(status.record_count)} records`;
+  return status.unfolded_batches ? `${records}, and ${formatCount(status.unfolded_batches)} batch(es) that await training` : records;
+}
+
 function showErasures(status) {
   const [oldest, deadline] = [status.oldest_queued_seconds, status.deadline_seconds];
   const remainder = oldest > deadline ? `${formatDuration(oldest - deadline)} past` : `${formatDuration(deadline - oldest)} before`;
   const blockingText = status.purge_blocking_nodes.length ? ` Purging waits for ${status.purge_blocking_nodes.join(", ")}.` : "";
-  getElement("queued").textContent = formatCount(status.queued_erasures);
+  getElement("queued").textContent = status.queued_erasures ? describeQueue(status) : "0";
   getElement("oldest").textContent = status.queued_erasures ? formatDuration(oldest) : "none";
   getElement("deadline").value = oldest / deadline;
   getElement("deadline-text").textContent = status.queued_erasures
-    ? `${formatCount(status.queued_erasures)} queued. The oldest is ${remainder} its deadline of ${formatDuration(deadline)}.`
+    ? `Queued: ${describeQueue(status)}. The oldest is ${remainder} its deadline of ${formatDuration(deadline)}.`
     : `None queued. The deadline is ${formatDuration(deadline)}.`;
   getElement("purge-text").textContent = status.unpurged_erasures
     ? `${formatCount(status.unpurged_erasures)} not yet purged, the oldest for ${formatDuration(status.oldest_unpurged_seconds)}.${blockingText}`
@@ -132,7 +145,7 @@ function createEnsembleRow(ensemble) {
 function showStatus(status) {
   showState(...getStateLabel(status), status.problems, status.warnings);
   getElement("summary").textContent =
-    `Version ${status.version} · ${formatCount(status.record_count)} records · leader ${status.leader_node}`;
+    `Version ${status.version} · ${describeRecords(status)} · leader ${status.leader_node}`;
   getElement("voters").textContent = `${formatCount(status.voting_shards)} of ${formatCount(status.total_shards)}`;
   getElement("prediction-rate").textContent = formatCount(status.predictions_per_second);
   const nodeRows = status.nodes.map((node) => createNodeRow(node, status.leader_node));
