@@ -2,7 +2,7 @@
 
 With one node down and no leader, an ingest through nginx can get nginx's own 502 page in place of a gateway's 503. Repeat it.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -15,6 +15,14 @@ Of 31 refused ingests, 11 got 502. With the `nginx.conf` of 0.6.0, all 12 got 50
 ## Cause
 
 nginx now repeats the 503, and returns the result of its third try, which can go to the dead gateway.
+
+## Fix
+
+If the last try gets no reply, nginx sends the ingest once more, and then returns the first reply of any gateway.
+
+## Cost
+
+Such a refusal comes 4 s later. An ingest that no gateway answers gets six tries in place of three.
 
 ## Tests
 

@@ -17,6 +17,11 @@ The 503 took 29 s. With the `nginx.conf` of 0.6.0 it took 15 s, and the SDK name
 
 That fix removed `proxy_next_upstream_timeout` from `/v1/records`, so three gateways wait for the stores in turn.
 
+## Why it remains
+
+nginx sees only the status, and must repeat the 503 of an isolated gateway. A time limit on its tries does not suffice: a gateway with open connections to the frozen
+stores alone waits 15 s for its write, which is the SDK's default timeout. A fix must make the gateway refuse sooner, without refusing writes to a slow disk.
+
 ## Tests
 
 - `tests/deploy/test_nginx_ingest_refusals.py::test_ingest_reports_paused_stores`
