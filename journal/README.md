@@ -194,6 +194,7 @@ No program can decide these cases. Each entry has the argument.
 
 ## Fixed bugs
 
+- [The SDK runs a slow batch on three predictors](bugs/sdk-slow-batch-runs-three-times.md)
 - [Behind nginx, an ingest can get 502 while a node is down and no controller leads](bugs/nginx-ingest-gets-502-without-leader.md)
 - [The health is `down` during a first import, and the status omits untrained records and the ids of a wave](bugs/status-first-import-is-down.md)
 - [A replaced cluster that starts with its last state misses the erasures of its replacement](bugs/archive-snapshot-misses-replacement.md)

@@ -1,6 +1,7 @@
 """Retries and hedging of one idempotent request over a pool of endpoints."""
 
 import asyncio
+import contextlib
 import math
 import random
 import time
@@ -17,6 +18,12 @@ MAX_BACKOFF_SECONDS = 1.0
 REPLACEMENT_DELAY_FACTOR = 5
 # Each replacement multiplies that delay by this, so that a slow server eventually has the time to answer.
 REPLACEMENT_BACKOFF_FACTOR = 1.5
+
+# Longer than a predictor holds a request that it cannot admit, so a live one is scoring an attempt of this age.
+SLOW_ATTEMPT_SECONDS = 2.5
+PROBE_INTERVAL_SECONDS = 0.1
+# Also the time for which an answered probe suspends hedging.
+PROBE_TIMEOUT_SECONDS = 0.5
 
 Result = TypeVar("Result")
 
@@ -50,7 +57,10 @@ class RetryPolicy(NamedTuple):
 
 
 class FailoverCall(Generic[Result]):
-    """One request. `send` makes one attempt at a base URL and raises RetryableError if another attempt may succeed."""
+    """One request. `send` makes one attempt at a base URL and raises RetryableError if another attempt may succeed.
+
+    `send_probe` returns whether a server is live. With it, a slow attempt on a live server cancels its duplicates.
+    """
 
     def __init__(
         self,
@@ -58,7 +68,10 @@ class FailoverCall(Generic[Result]):
         send: Callable[[str], Coroutine[Any, Any, Result]],
         policy: RetryPolicy,
         first_url: str | None = None,
+        send_probe: Callable[[str], Coroutine[Any, Any, bool]] | None = None,
     ) -> None:
+        self._send_probe = send_probe
+        self._probe_task: asyncio.Task[None] | None = None
         self._pool = pool
         self._send = send
         self._policy = policy
@@ -69,6 +82,7 @@ class FailoverCall(Generic[Result]):
         self._repeat_time = math.inf
         # In the order of their start.
         self._attempts: dict[asyncio.Task[Result], Endpoint] = {}
+        self._start_times: dict[Endpoint, float] = {}
         self._attempt_counts: Counter[Endpoint] = Counter()
         self._replacement_delay_seconds = REPLACEMENT_DELAY_FACTOR * policy.hedge_delay_seconds
         self._retry_times: dict[Endpoint, float] = {}
@@ -95,6 +109,8 @@ class FailoverCall(Generic[Result]):
                         return task.result()
                     self._record_failure(self._attempts.pop(task), error)
         finally:
+            if self._probe_task is not None:
+                self._probe_task.cancel()
             for task in self._attempts:
                 if not task.cancel() and not task.cancelled():
                     task.exception()  # Marks the exception of a redundant attempt as retrieved.
@@ -120,12 +136,35 @@ class FailoverCall(Generic[Result]):
                     self._cancel_newest_attempt(now)
                 self._attempts[asyncio.create_task(self._send(endpoint.url))] = endpoint
                 self._attempt_counts[endpoint] += 1
+                self._start_times[endpoint] = now
+                if self._send_probe and self._probe_task is None and len(self._attempts) > 1:
+                    self._probe_task = asyncio.create_task(self._probe_slow_attempts(self._send_probe))
                 self._repeat_time = now + policy.repeat_delay_seconds
                 delay_seconds = policy.hedge_delay_seconds * policy.hedge_backoff_factor ** (len(self._attempts) - 1)
                 if len(self._attempts) >= policy.max_concurrent_attempts:
                     delay_seconds = self._replacement_delay_seconds
                 self._next_attempt_time = now + delay_seconds
         return math.inf if policy.is_long_running and self._attempts else min(self._next_attempt_time, self._deadline)
+
+    async def _probe_slow_attempts(self, send_probe: Callable[[str], Coroutine[Any, Any, bool]]) -> None:
+        """Keep only the oldest slow attempt whose server is live. Hedging resumes once no probe is answered."""
+        while True:
+            await asyncio.sleep(PROBE_INTERVAL_SECONDS)
+            for task, endpoint in list(self._attempts.items()):
+                if time.monotonic() < self._start_times[endpoint] + SLOW_ATTEMPT_SECONDS:
+                    continue
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(PROBE_TIMEOUT_SECONDS):
+                        is_live = await send_probe(endpoint.url)
+                    if is_live and not task.done():
+                        self._cancel_other_attempts(task)
+                        break
+
+    def _cancel_other_attempts(self, kept_task: asyncio.Task[Result]) -> None:
+        for task in list(self._attempts):
+            if task is not kept_task and task.cancel():
+                del self._attempts[task]
+        self._next_attempt_time = time.monotonic() + PROBE_TIMEOUT_SECONDS
 
     def _select_replacement(self, excluded: set[Endpoint]) -> Endpoint | None:
         """Ties are broken at random, because adjacent endpoints often share a failure domain."""

@@ -89,7 +89,10 @@ class Predictors:
             MIN_HEDGE_DELAY_SECONDS, min(HEDGE_LATENCY_FACTOR * latency_seconds, timeout_seconds / 2)
         )
         policy = RetryPolicy(timeout_seconds, hedge_delay_seconds, MAX_CONCURRENT_ATTEMPTS)
-        return decode_reply(await FailoverCall(self._pool, send, policy).run(queued_seconds), Prediction)
+        # An attempt that exceeds a measured latency is a fault of its predictor, even of a live one.
+        send_probe = None if latency_key in self._mean_latency_seconds else self._session.send_probe
+        call = FailoverCall(self._pool, send, policy, send_probe=send_probe)
+        return decode_reply(await call.run(queued_seconds), Prediction)
 
     async def _send(self, latency_key: tuple[str | None, int], request: HttpRequest, base_url: str) -> bytes:
         if base_url not in self._node_urls:

@@ -7,6 +7,7 @@ import io
 import os
 import socket
 import ssl
+import struct
 from collections.abc import Collection, Mapping
 from typing import BinaryIO, NamedTuple, TypeVar
 
@@ -95,6 +96,8 @@ def _create_tls_context(ca_certificate: str) -> ssl.SSLContext:
 def _create_socket(address: aiohttp.AddrInfoType) -> socket.socket:
     connection = socket.socket(*address[:3])
     connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    # A cancelled attempt resets its connection. A server cannot tell a plain close from a half close, and would go on.
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
     for name, value in TCP_KEEPALIVE_OPTIONS.items():
         if hasattr(socket, name):
             connection.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)
@@ -179,13 +182,20 @@ class HttpSession:
                 await asyncio.sleep(LIVENESS_INTERVAL_SECONDS)
                 # A draining server refuses probes, but it answers the request before this timeout.
                 async with asyncio.timeout(LIVENESS_TIMEOUT_SECONDS):
-                    while not await self._send_probe(base_url):
+                    while not await self.send_probe(base_url):
                         await asyncio.sleep(LIVENESS_INTERVAL_SECONDS)
 
-    async def _send_probe(self, base_url: str) -> bool:
+    async def send_probe(self, base_url: str) -> bool:
         """Return whether the server answered a liveness probe, with any status."""
         try:
-            async with self._session.get(f"{base_url}/health/live", allow_redirects=False):
+            # A worker must not get the client's own token.
+            async with self._session.get(
+                f"{base_url}/health/live",
+                headers={"Authorization": self.prediction_authorization},
+                allow_redirects=False,
+                ssl=self._worker_tls.get(base_url, self._tls),
+            ) as response:
+                await response.read()  # An unread body would close the connection.
                 return True
         except aiohttp.ClientError:
             return False

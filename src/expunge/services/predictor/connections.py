@@ -180,6 +180,9 @@ class HttpConnection(asyncio.Protocol):
         self._server.metrics.count_responses(error.http_status)
         self.send_response(index, encode_error(error))
 
+    def is_closing(self) -> bool:
+        return self._transport.is_closing()
+
     def is_idle(self) -> bool:
         is_answered = self._written_count == self._request_count and not self._transport.get_write_buffer_size()
         return is_answered and ((self._is_between_requests and not self._unparsed) or self._last_index is not None)

@@ -224,7 +224,8 @@ class ScoringQueue:
 
     async def _serve_short_requests(self) -> None:
         while self._short_requests:
-            await self._answer_short_batch(self._take_short_batch())
+            if groups := [group for group in self._take_short_batch() if not _is_abandoned(group)]:
+                await self._answer_short_batch(groups)
             self._bisection_start_time = math.inf
         self._short_busy_since = None
 
@@ -309,6 +310,12 @@ class ScoringQueue:
                 await asyncio.sleep(min(CHUNK_PAUSE_RATIO * (end_time - start_time), MAX_CHUNK_PAUSE_SECONDS))
             request = self._started_requests[0]
             await self._wait_for_renewal()
+            if _is_abandoned(request.group):
+                self._started_requests.popleft()
+                self._count_long_request(request.group, request.estimated_seconds, -1)
+                self._loader.unpin_version(request.pinned_version)
+                self._start_long_requests()
+                continue
             start_time = read_lease_clock()
             error = None if self._loader.is_pin_revoked(request.pinned_version) else await self._score_chunk(request)
             end_time = read_lease_clock()
@@ -386,6 +393,11 @@ def _concatenate_inputs(groups: list[RequestGroup]) -> tuple[list[Any], int]:
     if len(groups) == 1:
         return groups[0].inputs, groups[0].body_bytes
     return [value for group in groups for value in group.inputs], sum(group.body_bytes for group in groups)
+
+
+def _is_abandoned(group: RequestGroup) -> bool:
+    """Return whether no request of `group` can still receive its response."""
+    return all(connection.is_closing() for connection, *_ in group.requests)
 
 
 def _is_shared_failure(groups: list[RequestGroup], scores: list[float] | ExpungeError) -> bool:
