@@ -184,6 +184,8 @@ before the split into subpackages.
 - [Without a leader, a restarted predictor waits if the metadata store lacks the active version](bugs/serving-store-lacks-active-version.md)
 - [A request can make an unpromoted plug-in stop a predictor](bugs/serving-candidate-crashes-predictor.md)
 - [A third copy that is still being written makes the health `degraded`](bugs/status-copy-in-flight-degrades.md)
+- [A predictor that lags waits for etcd while the leader's node is frozen](bugs/serving-lagging-predictor-waits.md)
+- [On a slow link, a replaced node's trainers delay its readiness](bugs/store-trainers-delay-catch-up.md)
 
 ## Stated limits
 

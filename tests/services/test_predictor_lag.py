@@ -1,0 +1,14 @@
+"""A predictor that is behind the others while the leader's node is frozen."""
+
+import pytest
+
+from expunge.services.predictor.batcher import WaitLimits
+from tests.support.fake_serving import start_predictor
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/serving-lagging-predictor-waits.md")
+async def test_lagging_predictor_answers_while_the_metadata_store_elects_a_leader(tmp_path):
+    async with start_predictor(tmp_path, wait_limits=WaitLimits(timeout_seconds=0.3)) as running:
+        running.plane.is_leader_up = running.plane.is_store_up = False
+        running.plane.commit_version({0: None})
+        assert (await running.predict_texts()).status == 200
