@@ -107,6 +107,15 @@ def test_first_import_is_healthy_before_any_shard_is_trained():
     assert get_verdict(driver) == ("down", ["no_voters", "jobs_failing"])
 
 
+def test_restored_cluster_without_voters_is_down():
+    driver = ControlDriver(deadline_seconds=900)
+    driver.erase(*range(8), waited_seconds=880)
+    send_reports(driver)
+    for shard in driver.machine.shards.promoted:
+        shard.record.training_count = 0
+    assert get_verdict(driver) == ("down", ["no_voters"])
+
+
 def test_first_import_is_not_below_the_vote_floor():
     driver = ControlDriver(trained_shard_count=1)
     driver.ingest_batch(range(8))

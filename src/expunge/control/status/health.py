@@ -190,9 +190,11 @@ def _list_shard_problems(status: ClusterStatus) -> Iterator[Problem]:
     nonempty_shards = [shard for shard in status.shards if shard.state != "empty"]
     # A shard that awaits its first training was never dropped, and a first import can take days.
     trained_count = sum(shard.training_count > 0 for shard in nonempty_shards)
+    # A restore resets `training_count`, and keeps `slice_count`.
+    is_new = not any(shard.training_count or shard.slice_count or shard.error for shard in status.shards)
     if not nonempty_shards:
         yield create_problem("no_records", "The cluster has no records. Predictions fail until some are imported.")
-    elif not status.voting_shards and not any(shard.training_count or shard.error for shard in status.shards):
+    elif not status.voting_shards and is_new:
         yield create_problem("first_training", "No shard has been trained yet. Predictions start once one is.")
     elif not status.voting_shards:
         yield create_problem("no_voters", "No shard votes, so predictions fail until one is trained.")

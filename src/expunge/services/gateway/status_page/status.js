@@ -82,8 +82,8 @@ function showFailure(error) {
 // One erasure is one request, which can name thousands of ids.
 function describeQueue(status) {
   const waveIdCount = status.wave ? status.wave.id_count - status.wave.acknowledged_id_count : 0;
-  const requests = `${formatCount(status.queued_erasures)} request(s)`;
-  return waveIdCount ? `${requests}, ${formatCount(waveIdCount)} ids of a wave` : requests;
+  const requests = formatCount(status.queued_erasures);
+  return status.queued_erasures && waveIdCount ? `${requests} (${formatCount(waveIdCount)} wave ids)` : requests;
 }
 
 // The leader learns a batch's record count from the jobs that read it, since a record may replace an earlier one.
@@ -96,11 +96,11 @@ function showErasures(status) {
   const [oldest, deadline] = [status.oldest_queued_seconds, status.deadline_seconds];
   const remainder = oldest > deadline ? `${formatDuration(oldest - deadline)} past` : `${formatDuration(deadline - oldest)} before`;
   const blockingText = status.purge_blocking_nodes.length ? ` Purging waits for ${status.purge_blocking_nodes.join(", ")}.` : "";
-  getElement("queued").textContent = status.queued_erasures ? describeQueue(status) : "0";
+  getElement("queued").textContent = describeQueue(status);
   getElement("oldest").textContent = status.queued_erasures ? formatDuration(oldest) : "none";
   getElement("deadline").value = oldest / deadline;
   getElement("deadline-text").textContent = status.queued_erasures
-    ? `Queued: ${describeQueue(status)}. The oldest is ${remainder} its deadline of ${formatDuration(deadline)}.`
+    ? `Queued requests: ${describeQueue(status)}. The oldest is ${remainder} its deadline of ${formatDuration(deadline)}.`
     : `None queued. The deadline is ${formatDuration(deadline)}.`;
   getElement("purge-text").textContent = status.unpurged_erasures
     ? `${formatCount(status.unpurged_erasures)} not yet purged, the oldest for ${formatDuration(status.oldest_unpurged_seconds)}.${blockingText}`
