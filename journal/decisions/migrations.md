@@ -12,7 +12,7 @@ process derived it from its own configuration.
 |---|---|---|
 | Protocol | 8 | |
 | Control state | 7 | Drop the pins from the catalog. |
-| `cluster.json` | 3 | Drop the cluster's id and bucket prefix, and use another archive. This refusal comes first, before any process starts. |
+| `specification.json` | 3 | Drop the cluster's id and bucket prefix, and use another archive. This refusal comes first, before any process starts. |
 | `quorum.json` | 3 | Drop the incarnation. |
 | Backup | 2 | Search the ledger archive under its old name, and miss the erasures since the backup. |
 | Ledger archive | still 1 | Its files are unchanged. Whoever returns to 0.7.0 with a backup of 0.7.0 must still read the erasures that 0.8.0 has added to a continued archive. |

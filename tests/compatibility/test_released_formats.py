@@ -35,7 +35,7 @@ def is_migrated(data_directory: Path) -> bool:
 
 
 @pytest.mark.parametrize("file_name", RECEIPT_FILE_NAMES)
-@pytest.mark.parametrize("format_version", [2, 3, 4, 5, 6])
+@pytest.mark.parametrize("format_version", [2, 3, 4, 5, 6, 7])
 def test_stored_receipt_that_names_ensembles_verifies(tmp_path, format_version, file_name):
     expected = extract_fixture(format_version, tmp_path)
     arguments = ("--verify", tmp_path / file_name, "--public-key", tmp_path / "public-key.pem")
@@ -45,7 +45,7 @@ def test_stored_receipt_that_names_ensembles_verifies(tmp_path, format_version, 
 
 
 @pytest.mark.parametrize("is_restored", [False, True])
-@pytest.mark.parametrize("format_version", [1, 2, 3, 4, 5, 6])
+@pytest.mark.parametrize("format_version", [1, 2, 3, 4, 5, 6, 7])
 def test_stored_cluster_serves_remembers_and_erases(tmp_path, format_version, is_restored):
     expected = extract_fixture(format_version, tmp_path)
     cluster = TemporaryCluster(tmp_path / "data", create_config().removeprefix(MODEL_TABLE), node_count=1)
