@@ -158,6 +158,7 @@ before the split into subpackages.
 - [The independent check of the promises](decisions/promise-check.md)
 - [Verdicts on suspected bugs](decisions/suspected-bugs.md)
 - [Contradictions in the manual of 0.3.0](decisions/manual-contradictions.md)
+- [Following the manual without the source](decisions/manual-test.md)
 - [Review against etcd, S3, HTTP and the Open Inference Protocol](decisions/protocol-review.md)
 - [Reading the whole tree before the release](decisions/release-read.md)
 - [Reading the one recovery against the paths that it replaced](decisions/recovery-review.md)
