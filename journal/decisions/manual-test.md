@@ -11,7 +11,7 @@ nodes on loopback, TLS and managed etcd, and 20,000 records. The `sudo`, `system
 | Back up, erase, lose all three disks, restore | Yes, with one guess | The restore was to run "on a node whose disk survived", and none had. The procedure was spread over three pages, and none said how to check the result. |
 | Test restore beside the cluster, on one machine and on three nodes | Yes | The copy's archive was said to be beside the original's. Without `--config` it is in the default location of `up`. Nothing said that the copy's nodes need other addresses. |
 
-After each restore, every erased user was `already_erased`, including one who was erased after the backup, and the audit passed on 64 of 64 shards.
+After each restore in the table, a preview showed every erased user with records as `already_erased`, including one who was erased after the backup, and the audit passed on 64 of 64 shards.
 Importing the source file again suppressed their 20 records. All of the gaps in the table are now filled.
 
 ## Other findings
