@@ -6,7 +6,7 @@ import shutil
 import pytest
 
 from expunge.errors import InvariantError, UnavailableError
-from expunge.formats import ErasureDetails, ErasureStatus, LedgerEntry, LedgerErasure, LedgerHead
+from expunge.formats import EPOCH_SHIFT, ErasureDetails, ErasureStatus, LedgerEntry, LedgerErasure, LedgerHead
 from expunge.storage.archive import ledger_archive
 from expunge.storage.archive.backends import open_archive_files
 from expunge.storage.archive.ledger_archive import LedgerArchive
@@ -102,6 +102,18 @@ async def test_late_writes_of_a_deposed_leader_remove_nothing(files):
     assert await read_chain(files) == items
     with pytest.raises(InvariantError):
         await deposed_archive.append_entries(items[4:], 5)
+
+
+@pytest.mark.parametrize("labels", [("first", "second"), ("second", "first")], ids=str)
+async def test_late_entry_of_a_replaced_leader_does_not_displace_the_head(files, labels):
+    """The two orders of `labels` give the two orders of the digests."""
+    replaced_archive = await write_archive(files, create_chain(2))
+    archive = await reopen_archive(files)
+    items, late_items = (create_chain(1, label, archive.head) for label in labels)
+    await archive.append_entries(items, 1 << EPOCH_SHIFT)
+    await replaced_archive.append_entries(late_items, 3)
+    assert (await reopen_archive(files)).head == archive.head
+    assert late_items[0] in await read_chain(files)  # A restore still merges it.
 
 
 async def test_new_generation_replaces_the_chain_only_when_it_is_complete(files):

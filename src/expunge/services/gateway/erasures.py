@@ -11,7 +11,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from expunge.catalog import Catalog
-from expunge.errors import CatalogChangedError, NotFoundError, OverloadedError, UnavailableError
+from expunge.errors import CatalogChangedError, ClusterReplacedError, NotFoundError, OverloadedError, UnavailableError
 from expunge.formats import ERASURE_ID_BYTES, ERASURE_STATES, ErasureState, ErasureStatus
 from expunge.protocol import GetErasures, PollErasureChanges, SubmitErasures
 from expunge.services.gateway.connection_limits import get_connection_limits
@@ -39,6 +39,7 @@ class _Waiter:
     erasure_id: str = ""
     status: ErasureStatus | None = None
     is_released: bool = False
+    error: ClusterReplacedError | None = None
     reached: asyncio.Event = field(default_factory=asyncio.Event)
 
 
@@ -92,7 +93,7 @@ class ErasureService:
     async def follow_changes(self) -> None:
         leader_term = cursor = 0
         while True:
-            with contextlib.suppress(UnavailableError, OverloadedError):
+            try:
                 changes = await self._context.leader.call(PollErasureChanges(leader_term, cursor))
                 self._leader_contact_time = time.monotonic()
                 self._context.nodes = changes.nodes
@@ -102,6 +103,18 @@ class ErasureService:
                     await self._look_up_group(list(self._waiters))
                 self._publish_statuses(changes.statuses or ())
                 leader_term, cursor = changes.leader_term, changes.cursor
+            except ClusterReplacedError as error:
+                self._refuse_waiters(error)
+            except (UnavailableError, OverloadedError):
+                continue
+
+    def _refuse_waiters(self, error: ClusterReplacedError) -> None:
+        """No erasure reaches another state here, so the clients must repeat their requests at the replacement."""
+        for waiters in self._waiters.values():
+            for waiter in waiters:
+                if not waiter.reached.is_set():
+                    waiter.error = error
+                    waiter.reached.set()
 
     def _create_overload_error(self) -> OverloadedError:
         return OverloadedError(
@@ -141,6 +154,8 @@ class ErasureService:
                     disconnect.add_done_callback(lambda _: waiter.reached.set())
                     cleanup.callback(disconnect.cancel)
                 await asyncio.wait_for(waiter.reached.wait(), timeout_seconds)
+        if waiter.error:
+            raise waiter.error.with_traceback(None)
         return waiter.status
 
     async def _submit_group(self, group: list[tuple[ErasureTargets, _Waiter]]) -> list[None]:

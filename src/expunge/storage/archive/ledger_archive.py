@@ -193,7 +193,9 @@ class LedgerArchive:
         while not entry_files and first_block_index > 0:
             first_block_index -= 1
             entry_files = await self._list_entry_files(first_block_index)
-        self.head = max((file.head for file in entry_files), key=lambda head: head.sequence, default=LedgerHead())
+        # A replaced leader's late entry may have the same sequence as its replacement's, and has a lower version.
+        last_file = max(entry_files, key=lambda file: (file.head.sequence, file.version), default=None)
+        self.head = last_file.head if last_file else LedgerHead()
         versions = [watermark.version for watermark in watermarks] + [file.version for file in entry_files]
         self.version = max(versions, default=0)
         self._stored_change_numbers = await self._list_numbers("changes")
