@@ -167,6 +167,7 @@ before the split into subpackages.
 - [The benchmark harness and the peers](decisions/benchmark-harness.md)
 - [Synthetic data](decisions/synthetic-data.md)
 - [The checks of 0.6.0, and what its fixes cost](decisions/release-checks.md)
+- [The independent test of replacements](decisions/identity-test.md)
 
 ## Measurements of earlier versions
 
@@ -180,6 +181,7 @@ before the split into subpackages.
 ## Open bugs
 
 - [Behind nginx, an ingest without two stores reports a timeout of the gateways](bugs/nginx-ingest-hides-store-loss.md)
+- [A paused original serves for one lease after its replacement has erased a user](bugs/identity-paused-original-serves.md)
 - [Predictions stop if grantors restart while no leader can commit](bugs/serving-restarted-grantors.md)
 - [A slow prediction request gets 503 under frequent erasures](bugs/serving-slow-request-fails-under-erasures.md)
 - [Without a leader, a restarted predictor waits if the metadata store lacks the active version](bugs/serving-store-lacks-active-version.md)

@@ -36,4 +36,4 @@ Ten bytes in each lease reply. A worker's predictors restart once after a restor
 ## Tests
 
 - tests/system/test_cluster_identity.py::test_worker_serves_no_model_of_a_cluster_that_was_founded_again
-- tests/services/store/test_archive_ownership.py::test_backup_is_refused_after_its_cluster_was_founded_again_with_other_values
+- tests/identity/test_restores.py::test_backup_is_refused_after_its_cluster_was_founded_again_with_other_values

@@ -42,7 +42,7 @@ records took two listings in 5 s on the leader, and more for each copy.
 
 A paused leader can still write one entry after it was replaced. It never acknowledges it. The archive may then have a fork, which
 `restore --from-disks` merges. A directory for each incarnation would avoid that, but a replacement would copy the whole archive before its first
-acknowledgment. A leader whose last check is 10 s old checks before it writes, which leaves only a pause between that check and the write.
+acknowledgment. A leader whose last check is 10 s old checks before it writes, which leaves only a pause between that check and the write. [A later test](identity-test.md) ran that case.
 
 ### The location
 

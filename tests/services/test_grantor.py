@@ -77,6 +77,14 @@ async def test_pause_that_stopped_the_monotonic_clock_counts_against_the_countdo
         assert (await service.renew_lease(REQUEST)).granted_seconds == 0
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/identity-paused-original-serves.md")
+async def test_grantor_grants_nothing_directly_after_a_pause_in_which_a_replacement_may_have_started(monkeypatch):
+    async with run_grantor(lease_seconds=5) as (service, leader):
+        await leader.send_update(1)
+        monkeypatch.setattr(LEASE_CLOCK, "_read_wall_clock", lambda: time.time() + 1200)
+        assert (await service.renew_lease(REQUEST)).granted_seconds == 0
+
+
 async def test_grants_end_if_the_controllers_have_found_a_fork_and_not_if_they_cannot_read_the_archive():
     async with run_grantor(lease_seconds=60) as (service, leader):
         await leader.send_update(1)
