@@ -25,11 +25,13 @@ The original then refused erasures and ingests with `cluster_replaced`, and stil
 
 **Bug, fixed.** In each run, three erasure requests waited at the original until its gateways were stopped, up to 67 s later. They were committed and would never be
 acknowledged, and a request without a timeout waits for that. A gateway now ends its waiting requests with `cluster_replaced`, so that the client repeats them at the
-replacement. An outage still ends none (`tests/services/test_erasure_waiters.py`).
+replacement. An outage still ends none (`tests/services/test_erasure_waiters.py`). In a run with the fix, no request was left waiting.
 
 ## A paused original
 
-The whole original was paused, and resumed after the replacement had started. Its leader made the late write in each run, and never acknowledged it. No
+With only the leading controller paused, a standby took over and archived the entry, so the late write forked nothing, and the replacement had the erasure.
+
+Then the whole original was paused, and resumed after the replacement had started. Its leader made the late write in each run, and never acknowledged it. No
 acknowledged erasure was lost. The running replacement noticed nothing, and the rest depended on the late entry's sequence:
 
 | The late entry is | At the replacement's next failover or start |
@@ -40,7 +42,8 @@ acknowledged erasure was lost. The running replacement noticed nothing, and the 
 
 `restore --from-disks` merged both forks, with the late erasure, as the design had expected. But it needs a stop of the cluster, for an erasure that nobody was promised.
 Of two files with the last sequence, the archive took the one with the lower digest for its head. It now takes the one with the higher version, which is the
-replacement's, because a restore starts an epoch (`test_late_entry_of_a_replaced_leader_does_not_displace_the_head`).
+replacement's, because a restore starts an epoch (`test_late_entry_of_a_replaced_leader_does_not_displace_the_head`). With the fix, the replacement
+stayed healthy through a failover and a restart in five of five runs. In two of them the late entry had the lower digest.
 
 A late write of several entries can still end above the replacement's head, and gives `archive_forked` until the replacement has as many. That was not run. Preferring the
 later epoch whatever the sequence would cover it, but would also hide the acknowledged erasures of an original of a release before 0.8.0, which no claim stops.
