@@ -5,12 +5,10 @@ import re
 import psutil
 import pytest
 
-from expunge.client import bodies
-from expunge.client.bodies import encode_json
 from expunge.cluster.deployment import ALL_ROLES
 from tests.support.commands import get_json_output, run_expunge
 from tests.support.machines import NODE_NAMES, REPOSITORY_DIRECTORY, MachineCluster
-from tests.support.released import RELEASED_COMMITS, extract_released_build
+from tests.support.released import RELEASED_COMMITS, adapt_sdk_to_release, extract_released_build
 from tests.support.system import (
     SHARD_COUNT,
     SLICE_COUNT,
@@ -36,13 +34,6 @@ class SingleTrainerCluster(MachineCluster):
     def list_node_arguments(self, name):
         roles = [role for role in ALL_ROLES if name == "a" or role != "trainer"]
         return [*super().list_node_arguments(name), "--roles", *roles]
-
-
-def encode_first_release_body(value, location):
-    """Release 0.1.0 refuses these two keys, which the SDK sends with their defaults."""
-    if isinstance(value, dict):
-        value = {key: item for key, item in value.items() if key not in ("verbatim_ids", "ensemble") or item}
-    return encode_json(value, location)
 
 
 def check_worker_is_refused(cluster, build_directory):
@@ -72,8 +63,7 @@ def count_unanswered_checkpoint_reads(cluster, shard_index):
     ],
 )
 def test_upgrade_keeps_records_erasures_and_checkpoints(tmp_path, monkeypatch, release, cluster_class):
-    if release == "0.1.0":
-        monkeypatch.setattr(bodies, "encode_json", encode_first_release_body)
+    adapt_sdk_to_release(monkeypatch, release)
     released_directory = extract_released_build(release, tmp_path / "released")
     # A file of 0.1.0 names no model, so the upgraded nodes must take it from the stored specification.
     model_table = "" if release == "0.1.0" else '[model]\nname = "logistic"\n'

@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+from expunge.client import bodies
 from tests.support.machines import REPOSITORY_DIRECTORY
 
 RELEASED_COMMITS = {
@@ -16,6 +17,19 @@ RELEASED_COMMITS = {
     "0.3.0": "92ff6b74a40ec0368f8ebbd6133efdd0c60a026b",
     "0.7.0": "251309f7afd8e0eff986625e748a89d8a55993fe",
 }
+
+
+def adapt_sdk_to_release(monkeypatch: pytest.MonkeyPatch, release: str) -> None:
+    """Release 0.1.0 refuses two keys, which the SDK sends with their defaults."""
+    encode_json = bodies.encode_json
+
+    def encode_without_defaults(value, location):
+        if isinstance(value, dict):
+            value = {key: item for key, item in value.items() if key not in ("verbatim_ids", "ensemble") or item}
+        return encode_json(value, location)
+
+    if release == "0.1.0":
+        monkeypatch.setattr(bodies, "encode_json", encode_without_defaults)
 
 
 def extract_released_build(release: str, output_directory: Path) -> Path:
