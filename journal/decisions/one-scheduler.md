@@ -59,6 +59,28 @@ depend on the order of events, so differences of 0.8% are not significant.
 | Adjacent ids | 4,172 s | 4,198 s | 4,170 s | 4,169 s | 18.6% |
 | Uniform | 4,198 s | 4,163 s | 4,141 s | 4,135 s | 18.4% |
 
+`benchmarks/wave_recovery.py --profile medium` on a virtual machine with 32 AMD EPYC cores, three alternate runs of each commit. No run broke a promise.
+The second comparison had another machine, and `--shapes adjacent uniform --no-verify-each-wave`.
+
+| | 0.7.0 | 3ad08c14 | Its parent | 3ad08c14 |
+|---|---|---|---|---|
+| Recovery, new accounts | 1.04-1.13 s | 0.76-1.12 s | | |
+| Recovery, adjacent | 1.48-2.03 s | 1.69-2.12 s | 1.64-1.92 s | 1.55-1.98 s |
+| Recovery, uniform | 1.37-2.15 s | **2.08-2.28 s** | 1.35-1.66 s | 1.35-1.43 s |
+| Purge, adjacent | 17-45 s | 31-42 s | 36-42 s | 30-55 s |
+| Purge, uniform | 33-40 s | **48 s** | 31-38 s | 25-29 s |
+| Ingest to vote, p99, uniform | 6.6-10.1 s | **10.5-12.2 s** | 6.1-9.5 s | 5.0-6.2 s |
+| Ingest to vote, p99, adjacent | 5.3-9.3 s | 6.7-7.8 s | 8.0-12.4 s | 6.4-16.7 s |
+
+The uniform wave was worse than in 0.7.0, and that is unexplained. The first comparison includes every other change since that release, and its
+host was busy: the CPUs waited 31 to 262 s in a run, against 2 to 24 s in the second. The second isolates the scheduler, and shows no loss beyond the noise.
+
+The simulation's tests passed with their seeds, as did 1,500 further seeds. Of 1,200 further seeds with several ensembles, two failed at 3ad08c14, outside the scheduler:
+
+- 1000168: a new leader adds `ensembles` to an acknowledged status, and writes it to the ledger at the rank of the earlier copy. The checker sees only the earlier one.
+- 1000254: a leader that was frozen issues an ingest attempt's id again, and raises `IndexError` for a batch with the routes of another catalog. It is
+  presumably deposed, and could not have committed.
+
 ## Cost
 
 - Outside a wave, saturating live ingest leaves a build 1/16 of the slots' time and its copies 1/8, where both had a quarter.
