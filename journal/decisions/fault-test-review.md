@@ -15,11 +15,12 @@ are named by their subjects.
 | Require a ledger archive, and read the ledger of every disk in a restore | A restore with one lost ledger of three is refused without a flag. Versions rise across two restores without any archive. | The archive has every acknowledged erasure, and a test refuses that restore while it is absent. The second needed `"none"`; the manual states that versions can fall after a loss of ledger and archive. |
 | Declare the identity of disks, backups and ledger archives | A renamed directory, a new host name and a snapshot from before a move start without a flag. | Each is now refused, and the tests then give the flag and make the old assertions. |
 | Declare the identity on connections, in the quorum record and in the bucket | A node ignores a second cluster on its listed addresses that has the same id. A restore refuses objects under two prefixes. | The second cluster now declares an id, and a prefix follows from the id. A second cluster with the same id and bucket, tried on real processes, could neither write nor delete. |
-| Scan the stored ids once, report a number's other sign, and never acknowledge after a failed search | In a new cluster, `erase 7` reports a `7.0` that was stored with `verbatim_ids`. | That flag declares another user. The same assertions run on an upgraded cluster, and a failed search now gives 503 in place of 200. |
+| Scan the stored ids once, report a number's other sign, and never acknowledge after a failed search | In a new cluster, `erase 7` reports a `7.0` that was stored with `verbatim_ids`. | That flag declares another user, and the changelog says so. Under `user_id_type = "string"`, 0.7.0 gave 409 and refused the receipt. The same assertions run on an upgraded cluster, and a failed search now gives 503 in place of 200. |
 | Read an erasure list by one grammar, and ask for its count if a line has two readings | Many refusals are matched by their line number alone, and some ordinary lists need `--count`. | See below. |
 | Acknowledge an ingest once the ledger archive knows of it | The expected failure that demanded an acknowledgment during an outage of the archive is deleted. | P6 now promises enforcement. The simulation still checks that by the deadline. |
 | Leave the checkpoints out of a backup; Expect a full first retrain after a restore | A restored shard resumes from a checkpoint. | A backup has none. The second job still must. |
 | Keep a test's free port from other sockets, and allow any reserved range of versions after a start | A refused restore leaves exactly the same version. | That held only without an archive. The test requires the same epoch and the same scores. |
+| Delete what only served programs of the first release | The gateway refuses the backup request of 0.1.0. | That guard is deleted. |
 | Excuse a predictor's refusal during the founding whichever version it first knows | A logged refusal that names version 1 fails the test. | It is excused only in the first process, before its first answer. |
 
 A diff cannot show that the new grammar refuses what the old code did. So the list tests of 0.7.0 ran on 0.7.0 with a wrapper that recorded each refused
@@ -34,7 +35,7 @@ dash, which the new code refuses before it calls the replayed function. New list
 | Fork the roles from one preloaded process | Faults reach all descendants of a supervisor. The move into subpackages had left the hooks and planted bugs with old module names, which this commit corrects. |
 | Run every planted bug in CI, and start the tests of a new file early | Three more planted bugs run. |
 | Schedule all jobs from one table of classes and one fair queue | The renamed constants keep their values (1 s, 1 s, 15 s). One bound falls from 460 s to 16 s. The simulation's seeds, faults and checks are unchanged, and its scaled constants are mapped. The tests of blocked trainers went with that mechanism. |
-| Train each plug-in in its own process, and pin what it has loaded | One expected failure now must pass. |
+| Train each plug-in in its own process, and pin what it has loaded | Two expected failures now must pass. `test_trainer_plug_ins.py` has each scenario of the watchdog's tests on real child processes, but for three that tested the trainer's restart and its reports of a held GIL, which are gone. |
 | Confirm a node's bucket before each upload, and check a bucket's features | All six scenarios of five deleted files are in `test_bucket_move.py`, which also requires the reason of each refusal. |
 | Require a date in each correction, and refuse ambiguous numeric dates and repeated JSON keys | The harness stores the same records. Two tests went with their route. |
 | Acknowledge an ingest once the ledger archive knows of it (the simulation) | Every seed has an archive, and a lost ingest has no excuse of 1.5 s. One random draw fewer gives each seed another scenario; the seeds are a range, not chosen cases. |
@@ -42,12 +43,16 @@ dash, which the new code refuses before it calls the replayed function. New list
 | Found no default cluster at the location of one with another id | The simulation of replacements gains a stall, with the same assertions. |
 | Remove two races from the tests of an open ingest and of the shard grid; Expect the explicit refusal of a rolled-back cluster instead of the SDK's timeout | One plain request replaces the SDK's repeats, and its status is asserted. |
 | Start a test when its cluster serves, and run one worker for each core | Tests that do not opt out no longer meet a cluster's first seconds by chance. |
-| Make a gateway ready only once its node has its copies; List the bucket again after a replacement has fenced its original; Finish a backup although an ensemble is deleted while it runs; Give the ledger archive to the remaining tests of a node; Expect the exit status of an erasure without a match after a restore; Upgrade clusters of earlier releases whose records are in a bucket; Remove a fixed issue that a merge had restored, and declare a test's replacement; Raise the version to 0.8.0, and the formats that 0.7.0 would misread | New flags, settings, statuses and format numbers only. |
+| Record a marker on each node of the majority before an upload | In one test the new bucket refuses batches, since a store may rightly write there. An upload to the old bucket, which is the fault, still fails it. |
+| Always store and send the catalog, and never change a status that the ledger has | The simulation's checker now requires the catalog in each version. |
+| Repeat an ingest whose last try through nginx gets no reply | One expected failure now must pass, with a forced order. The other becomes strict. |
+| Adapt a test to EncodedCheckpoint, and let a plug-in's first start time out before its job waits | The first timeout may pass unseen, and every later one must double. The test is new in this release. |
+| Report a first import as a notice, and show untrained batches and queued ids; Keep a restored cluster without voters down, and shorten the page's count of queued ids | More cases, and new texts. |
+| Make a gateway ready only once its node has its copies; List the bucket again after a replacement has fenced its original; Finish a backup although an ensemble is deleted while it runs; Give the ledger archive to the remaining tests of a node; Expect the exit status of an erasure without a match after a restore; Upgrade clusters of earlier releases whose records are in a bucket; Remove a fixed issue that a merge had restored, and declare a test's replacement; Raise the version to 0.8.0, and the formats that 0.7.0 would misread; Declare the move behind a symbolic link in its test | New flags, settings, statuses and format numbers only. |
 
 ### Not reviewed
 
-- The changes in `tests/{services,storage,recovery,files,data}/`, except for the names of the deleted tests of archives and buckets. So
-  `test_trainer_plug_ins.py`, which replaces the tests of the trainer's watchdog, has no verdict. Its scenarios were tried on real processes.
+- The changes in `tests/{services,storage,recovery,files,data}/`, except for the deleted tests of archives, buckets and the trainer.
 - Added tests, and commits that only move helpers or change imports and comments.
 
 ## Releases 0.4.0 to 0.7.0

@@ -1,10 +1,66 @@
 # The independent check of the promises
 
-The check was made five times, each time by a model that wrote none of the product. The first built the harness;
+[The latest check](#release-080) covers release 0.8.0. The rest of this entry describes five earlier ones, each by a model that wrote none of the product. The first built the harness;
 [its findings](fault-harness-findings.md) have three bugs. The second listed the promises again from the finished
 documents, reviewed the late changes, and ran new workloads. The third did the same after the last speed changes, and the
 fourth after the last fixes. [Its runs](#the-runs-at-3d570fc) cover release 0.1.0, and
 [the fifth](#the-fifth-check-release-020) covers release 0.2.0. `faults/README.md` has the commands.
+
+## Release 0.8.0
+
+A model that wrote none of the product checked [the list of promises](promise-list.md) on real processes, on four cores of a busy machine. Its recorder,
+checker and scripts are not in the repository, and do not use the fault harness.
+
+### Recorded histories
+
+Unchanged `expunge node` processes ran with default settings, each in its own network namespace and on its own ext4 image, so that a power loss discards
+unsynced writes. Concurrent clients sent predictions, records, corrections, erasures and reads, and every request and reply was recorded. The checker then
+trained each voter of each version from the recorded requests, recomputed the served scores, and bounded every export, count and receipt. It shares the product's
+kernels and placement. No recording was repeated.
+
+| Source | Nodes, seed | Faults | Acknowledged erasures | Voters retrained | Predictions recomputed | Result |
+|---|---|---|---|---|---|---|
+| 4f5bb78e | 3, 8101 | 37, random | 603 | 3,321 | 43,831 | No violation, but **incomplete**: no final comparison. |
+| a5b993f4 | 5, 8102 | 17, compound | 990 | 1,830 | 36,174 | **Six reports of P8**, an error of the checker. No other violation. One served version could not be looked up. |
+| 840875ac | 3, 8103 | 34, random | 702 | 3,114 | 39,524 | No violation. |
+
+The faults were kills and freezes of each role, of the fork server and of whole nodes, power losses, old, empty, full, frozen and failed disks, partitions and packet
+loss. Seed 8102 also rolled back every disk.
+
+The checker and the recorder each had one error, which their own author corrected:
+
+- **Seed 8101.** A node's disk was emptied, and later replaced by a snapshot. The recorder did not declare the disk in between destroyed, so purges rightly
+  waited with `unswept_directory`, and the last 12 faults had no purge to check. The recorder now takes that step of the runbook.
+- **Seed 8102.** After a rollback of every disk, the checker allowed the returned records a fixed 3 s beyond readiness, and reported six searches. The cluster
+  had those five erasures as `retrained`, as documented, and the `purged_at` of each is later than every search that found its records. The checker now
+  requires exactly that. The same recording then has no violation.
+
+Not covered: S3, TLS, retention, plug-ins and several ensembles in a history, and checkpoints or buffers in the disk searches.
+
+### Attempts to break each fix
+
+| Area | Tried | Found |
+|---|---|---|
+| The move into subpackages | The demo, the README, the documented imports, each module as the first import | `erase --file` crashed on a circular import, which the order of test collection hid. Fixed. |
+| Identity | 11 sequences under `up` and 4 on three nodes: moved archives, copies of copies, raw copies, refused, killed and three racing replacements, a replacement under load, a second cluster on the same bucket | Empty disks founded a new cluster, and accepted erased users, after `[cluster] id` was dropped from the file. Fixed. A paused original served for 5.6 s after its replacement's acknowledgment, which is [a stated limit](../../docs/concepts/identity.md#limits). |
+| Erasure lists | Over 100 lists and about 30 forms of arguments, with and without the true count | Four regressions missed a listed user with exit status 0: a joined heading, a second field, a year that is a user above the header, and a user's name in a Chinese title. The first two leave the count unchanged, so `--count` cannot decide them. Fixed. A footer with an id's form, and a stray character that leaves a valid address, are stated limits. |
+| Ids and imports | Patterns at seven entry points, signs, repeated JSON keys, numeric dates, 34 files | A cluster of type `phone` or `email` could not start. Three second headers swapped ids, among them `id,user,X,y`, whose `y` is a valid label. Fixed. |
+| Corrections | 39 corrections without a date | An edited Parquet export lost one. Fixed. |
+| The required archive | One member emptied and one rolled back, with and without the archive | Nothing. A rollback of both the disks and the archive still returns a user, as stated. |
+| Backups | Four histories with the same final records | Nothing: the files have the same sizes. |
+| Rollbacks after an ingest | Directly after an erasure and after a correction | Nothing. A loss during an outage of the archive is unreported, as stated. |
+| Readiness | Replacing each volume after `/health/ready`, on slow links under ingest; `remove-node` and then deleting the disk | The old rule lost 30,159 of 32,170 records on three nodes at 8 Mbit/s. The new one lost 0 of 33,230 on five at 40 Mbit/s. At 8 Mbit/s, one node was ready after 91 s with every copy, and the next was not ready after 150 s. |
+| Plug-ins | Hangs, a held GIL, crashes, child processes and floods of output; six ways to load a file that then changes | A mapped file that was overwritten gave one version two scores for 0.9 s. Fixed for declared files, and a stated limit for others. |
+| Buckets | 13 deviations of a mock, and old, empty and frozen nodes on Garage | A DELETE that was answered with status 200 and an error document counted as done, so `purged` was false. A frozen supervisor delayed its node's ingests by 5 s. Fixed. |
+| The fork server | Killing and freezing it, killing every role 12 times, and four signals at 24 moments of a start | A frozen server blocked every restart. Fixed. |
+| The scheduler | One slot under steady erasures with a hung job, an audit, an import, a build and a promotion; 25 s without stores; a wave with a failover | Nothing. With the slot saturated, the audit took 17 s, the import 40 s and the build 50 s, and no prediction failed. |
+
+### Upgrades from 0.7.0
+
+Release 0.7.0 wrote each cluster, with two ensembles, an undated correction, a backup and a later erasure. They were `up` with the default archive (stopped, and
+killed), with `"none"` and with S3, and three nodes with a directory, with `"none"` and with S3. After the changelog's steps, the records, model digests, scores, erasure and receipt
+were the same, and the audit passed. After one more erasure, a snapshot of 0.7.0 (not tried with S3) and the old backup brought no erased user back. With a test
+restore of 0.7.0 in the archive's location, the restore was refused until `migrated_archive_id` named the original.
 
 ## The problem: a truth that does not come from the cluster
 
