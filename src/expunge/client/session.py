@@ -160,6 +160,8 @@ class HttpSession:
         except aiohttp.ClientConnectorCertificateError as error:
             message = f"{base_url}: {error.certificate_error}; set ca_file or EXPUNGE_CA_FILE to the cluster's CA"
             raise CertificateError(message) from error
+        except aiohttp.ClientConnectorError as error:  # Its own text has the address of the TLS context.
+            raise RetryableError(f"{base_url}: cannot connect: {error.os_error!r}") from error
         except (aiohttp.ClientError, TimeoutError) as error:
             raise RetryableError(f"{base_url}: {str(error) or type(error).__name__}") from error
 

@@ -6,7 +6,7 @@ from pathlib import Path
 import msgspec
 
 from expunge.config import TrainingSpecification
-from expunge.storage.disk.durability import create_directory, replace_file
+from expunge.storage.disk.durability import create_directory, replace_file, sync_path
 
 # In a data directory that was empty before a restore. A cluster that was founded there would lack every erasure.
 RESTORE_MARKER_FILE_NAME = "awaits-restore"
@@ -30,7 +30,9 @@ class RestoreAttempt(msgspec.Struct, frozen=True):
 
 def write_restore_marker(data_directory: Path) -> None:
     create_directory(data_directory)
-    replace_file(str(data_directory / RESTORE_MARKER_FILE_NAME), b"", should_sync=True)
+    # The stores of `expunge up` write it at once, so they cannot share a temporary file.
+    (data_directory / RESTORE_MARKER_FILE_NAME).touch(0o600)
+    sync_path(data_directory)
 
 
 def describe_pending_restore(data_directory: Path) -> str | None:
