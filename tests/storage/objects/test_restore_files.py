@@ -9,7 +9,7 @@ STORE_COUNT = 3
 
 
 def test_stores_may_write_the_marker_at_once(tmp_path):
-    barrier = threading.Barrier(STORE_COUNT)
+    barrier = threading.Barrier(STORE_COUNT, timeout=30)
 
     def write_marker(_):
         barrier.wait()
