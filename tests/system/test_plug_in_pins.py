@@ -108,7 +108,6 @@ def test_pin_survives_a_restore_until_the_operator_removes_it(start_cluster, tmp
     cluster.start()
     with cluster.create_client() as client:
         wait_until(lambda: "probe inputs differ" in get_problem_message(client, "predictions_stopped"))
-        client.erase(["unknown"])
         version = client.get_status().version
         get_json_output("ensemble", "unpin", "default", "--data-directory", cluster.data_directory)
         assert score != wait_until(lambda: find_score(cluster)) == pytest.approx(score)
