@@ -47,13 +47,14 @@ dash, which the new code refuses before it calls the replayed function. New list
 | Always store and send the catalog, and never change a status that the ledger has | The simulation's checker now requires the catalog in each version. |
 | Repeat an ingest whose last try through nginx gets no reply | One expected failure now must pass, with a forced order. The other becomes strict. |
 | Adapt a test to EncodedCheckpoint, and let a plug-in's first start time out before its job waits | The first timeout may pass unseen, and every later one must double. The test is new in this release. |
+| Do not wait for a retrain that the pin forbids in the test of a restored pin | One erasure leaves the set-up of a test that is new in this release. Its assertions are unchanged. |
 | Report a first import as a notice, and show untrained batches and queued ids; Keep a restored cluster without voters down, and shorten the page's count of queued ids | More cases, and new texts. |
 | Make a gateway ready only once its node has its copies; List the bucket again after a replacement has fenced its original; Finish a backup although an ensemble is deleted while it runs; Give the ledger archive to the remaining tests of a node; Expect the exit status of an erasure without a match after a restore; Upgrade clusters of earlier releases whose records are in a bucket; Remove a fixed issue that a merge had restored, and declare a test's replacement; Raise the version to 0.8.0, and the formats that 0.7.0 would misread; Declare the move behind a symbolic link in its test | New flags, settings, statuses and format numbers only. |
 
 ### Not reviewed
 
 - The changes in `tests/{services,storage,recovery,files,data}/`, except for the deleted tests of archives, buckets and the trainer.
-- Added tests, and commits that only move helpers or change imports and comments.
+- Added tests, commits that only move helpers or change imports and comments, and commits after d8972ce4.
 
 ## Releases 0.4.0 to 0.7.0
 

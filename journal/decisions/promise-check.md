@@ -23,11 +23,16 @@ kernels and placement. No recording was repeated.
 | 4f5bb78e | 3, 8101 | 37, random | 603 | 3,321 | 43,831 | No violation, but **incomplete**: no final comparison. |
 | a5b993f4 | 5, 8102 | 17, compound | 990 | 1,830 | 36,174 | **Six reports of P8**, an error of the checker. No other violation. One served version could not be looked up. |
 | 840875ac | 3, 8103 | 34, random | 702 | 3,114 | 39,524 | No violation. |
+| aa29c2b8 | 5, 8104 | 23, random | 633 | 2,239 | 42,099 | No violation. |
 
 The faults were kills and freezes of each role, of the fork server and of whole nodes, power losses, old, empty, full, frozen and failed disks, partitions and packet
-loss. Seed 8102 also rolled back every disk.
+loss. Seed 8102 also rolled back every disk. After a power loss of all five nodes, the health briefly had `objects_lost`, and named a model each time; every shard returned.
 
-The checker and the recorder each had one error, which their own author corrected:
+To test the checker, 16 corruptions were applied to a recording in turn. It detected all 16 in that of seed 8103. In that of seed 8102 it missed four: a stale
+prediction, a state that goes back, a match count and a receipt's digest. The probable cause is that it checks the periods before and after a rollback separately; this was not
+investigated, so that run is weaker evidence for those four.
+
+The checker and the recorder each had one error. The model that ran them corrected both, and no other has reviewed that:
 
 - **Seed 8101.** A node's disk was emptied, and later replaced by a snapshot. The recorder did not declare the disk in between destroyed, so purges rightly
   waited with `unswept_directory`, and the last 12 faults had no purge to check. The recorder now takes that step of the runbook.
