@@ -621,5 +621,6 @@ No program can decide these cases. Each entry has the argument.
 - [The upgrade test depends on a remote read within 1 s](bugs/upgrade-test-depends-on-a-remote-read.md)
 - [A worker serves without TLS beyond loopback](bugs/workers-plaintext-beyond-loopback.md)
 - [Another socket takes a worker's port](bugs/workers-port-is-taken.md)
+- [An unpin during the conformance checks leaves the trainers without a pin](bugs/plug-ins-unpin-during-checks.md)
 - [A worker receives the admin token or a node's private key](bugs/workers-receive-secrets.md)
 - [A retired token keeps working on a worker](bugs/workers-retired-token-accepted.md)

@@ -114,6 +114,26 @@ def test_pin_survives_a_restore_until_the_operator_removes_it(start_cluster, tmp
         assert client.predict(["hello"]).version > version
 
 
+def test_trainers_are_pinned_again_after_an_unpin_during_the_checks(start_cluster, tmp_path):
+    base_path = write_base(tmp_path / "base", 2)
+    cluster = start_cluster(create_config("UndeclaredBaseModel", base_path), node_count=1)
+    with cluster.create_client() as client:
+        ingest_records(cluster, client)
+        client.unpin_ensemble("default")  # The first checks take seconds, so they are usually still running.
+        wait_until(lambda: not client.get_ensemble("default").has_pending_checks)
+    cluster.stop()
+    write_base(base_path, 2 + 1e-9)
+    cluster.start()
+    with cluster.create_client() as client:
+        erasure = client.erase([RECORDS[0]["user_id"]], wait="queued")
+
+        def is_refused():
+            assert client.get_erasure(erasure.id).retrained_at is None
+            return "probe inputs differ" in get_problem_message(client, "jobs_failing")
+
+        wait_until(is_refused)
+
+
 def test_checks_that_a_start_skips_are_reported_later(start_cluster, tmp_path):
     cluster = start_cluster(create_config("SlowUnseededModel", write_base(tmp_path / "base", 2)), node_count=1)
     with cluster.create_client() as client:

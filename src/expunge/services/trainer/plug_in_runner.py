@@ -167,11 +167,13 @@ async def check_plug_in(ensemble: EnsembleDefinition, identity: ClusterIdentity,
         try:
             with contextlib.closing(PlugInRunner(ensemble, identity, leader)) as runner:
                 # It need not match the pin, since the checks may find that no two processes do.
-                process, _, _ = await runner.propose_pin(ensemble)
+                process, model, _ = await runner.propose_pin(ensemble)
                 try:
                     check_error = await process.call_in_thread("check_model")
                 except PlugInError as error:
                     check_error = f"model {ensemble.specification.model.name} fails `expunge check-model`: {error}"
+            # An `unpin` during the checks has removed the pin, and this report prevents the check that would set it.
+            await leader.call(PinModel(ensemble.id, "training", model.fingerprint))
             await leader.call(ReportModelCheck(ensemble.id, check_error))
             return
         except (ExpungeError, OSError) as error:
