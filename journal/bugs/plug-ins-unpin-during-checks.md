@@ -2,7 +2,7 @@
 
 A trainer could then retrain a shard with changed undeclared files, and nothing reported it.
 
-Status: fixed, except for an `unpin` between two consecutive calls to the leader.
+Status: fixed.
 
 ## Found by
 
@@ -16,8 +16,8 @@ running had proposed their pin before the `unpin`, and reported their result aft
 
 ## Fix
 
-The checks propose the pin again just before their report. To close the remaining milliseconds, the report should carry the fingerprint.
+The report carries the fingerprint, and the leader applies both in one step. A second call just before the report was tried first, and left a window of milliseconds.
 
 ## Tests
 
-tests/system/test_plug_in_pins.py::test_trainers_are_pinned_again_after_an_unpin_during_the_checks. It does not force the order.
+tests/system/test_plug_in_pins.py::test_trainers_are_pinned_again_after_an_unpin_during_the_checks. It does not force the order; tests/control/test_model_checks.py does.

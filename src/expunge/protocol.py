@@ -626,6 +626,8 @@ class ReportModelCheck(Request[None], frozen=True):
     ensemble_id: int
     # See `EnsembleDefinition.check_error`.
     error: str
+    # An unpin during the checks has removed the training pin, and this report prevents the checks that would set it.
+    fingerprint: ModelFingerprint
 
 
 class ConfirmRetention(Request[bytes], frozen=True):

@@ -160,7 +160,8 @@ class EnsembleManager:
         self._update_ensemble(replace(ensemble, training_pin=None, serving_pin=None, check_error=None))
 
     def record_model_check(self, request: ReportModelCheck) -> None:
-        self._update_ensemble(replace(self._get_ensemble(request.ensemble_id), check_error=request.error))
+        ensemble = add_pin(self._get_ensemble(request.ensemble_id), "training", request.fingerprint)
+        self._update_ensemble(replace(ensemble, check_error=request.error))
 
     def _get_ensemble(self, ensemble_id: int) -> EnsembleDefinition:
         if (ensemble := self._shards.catalog.find_ensemble(ensemble_id)) is None:

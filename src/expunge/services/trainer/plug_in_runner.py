@@ -172,9 +172,7 @@ async def check_plug_in(ensemble: EnsembleDefinition, identity: ClusterIdentity,
                     check_error = await process.call_in_thread("check_model")
                 except PlugInError as error:
                     check_error = f"model {ensemble.specification.model.name} fails `expunge check-model`: {error}"
-            # An `unpin` during the checks has removed the pin, and this report prevents the check that would set it.
-            await leader.call(PinModel(ensemble.id, "training", model.fingerprint))
-            await leader.call(ReportModelCheck(ensemble.id, check_error))
+            await leader.call(ReportModelCheck(ensemble.id, check_error, model.fingerprint))
             return
         except (ExpungeError, OSError) as error:
             logger.warning("cannot check the plug-in of ensemble %s: %s", ensemble.name, error)
