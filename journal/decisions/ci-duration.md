@@ -48,6 +48,22 @@ The first guess for `purged_at` was a slow commit. The history refuted it: a lat
 
 By 0.7.0 the suite had twice as many tests, and CI took 17 to 23 minutes. Most of the CPU time went into starting processes.
 
+### Runs
+
+**The limit is not met yet, and no run has passed.** Each row is all of CI in a fresh clone, with 32 workers on 32 cores, on a later commit than the row before.
+
+| Other work on the machine | Failed | Passed | Wall time | CPU time |
+|---|---|---|---|---|
+| About half of the cores | 14 | 5,313 | 15 min 47 s | 225 min |
+| About half | 16 | 5,743 | 13 min 43 s | 190 min |
+| Nearly half | 1 | 5,923 | 12 min 18 s | 216 min |
+| Heavy at first | 3, and one hang | | Interrupted | |
+| Up to 12 tests at times | 1, and the same hang | | About 10 min 50 s to the last other test | |
+
+Most failures came from features that had just changed. The hang [exposed a bug](../bugs/plug-ins-unpin-during-checks.md), and the last run lacks its fix.
+Dividing the CPU time by 32 predicted 7 minutes on an idle machine, which was wrong: the last run kept over 90% of the cores busy for nearly 11. The same work
+probably costs more CPU time when every core is busy. So the next gain must come from less CPU time, not from more workers.
+
 ### What each change gained
 
 | Change | Before | After |
@@ -61,8 +77,8 @@ By 0.7.0 the suite had twice as many tests, and CI took 17 to 23 minutes. Most o
 These were not measured alone:
 
 - One worker for each core, instead of one for two. A cluster test now uses about half a core, since it mostly waits for timeouts.
-- The tests run at nice 15. Trainers run at nice 19, and so got a 68th of the share of any other test's process on a saturated machine. One
-  benchmark's build made no progress for that reason. Nice 19 would make the test of the trainers' priority vacuous.
+- The tests run at nice 15. Trainers run at nice 19, and so got a 68th of the share of any other test's process on a saturated machine. That
+  is the likely reason why one benchmark's build timed out. Nice 19 would make the test of the trainers' priority vacuous.
 - `tests/durations.json` lists every file, so that the tests of a new one start early. Two unlisted tests of 120 s had started last.
 - pytest-xdist gives each worker two units at the start. The second is now a short one, or two tests of 200 s could queue on one worker.
 
