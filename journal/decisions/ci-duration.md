@@ -58,11 +58,11 @@ By 0.7.0 the suite had twice as many tests, and CI took 17 to 23 minutes. Most o
 | About half | 16 | 5,743 | 13 min 43 s | 190 min |
 | Nearly half | 1 | 5,923 | 12 min 18 s | 216 min |
 | Heavy at first | 3, and one hang | | Interrupted | |
-| Up to 12 tests at times | 1, and the same hang | | About 10 min 50 s to the last other test | |
+| Up to 12 tests at times | 1, and the same hang | 5,953 | 11 min 7 s, interrupted after the last other test | 215 min |
 
 Most failures came from features that had just changed. The hang [exposed a bug](../bugs/plug-ins-unpin-during-checks.md), and the last run lacks its fix.
-Dividing the CPU time by 32 predicted 7 minutes on an idle machine, which was wrong: the last run kept over 90% of the cores busy for nearly 11. The same work
-probably costs more CPU time when every core is busy. So the next gain must come from less CPU time, not from more workers.
+Dividing the CPU time by 32 predicted 7 minutes on an idle machine, which was wrong: the last run kept about 90% of the cores busy for nearly 11. That is
+about 300 CPU minutes, so `time` probably misses the processes of killed nodes, which no parent waits for, and the shares of other work above are too high. So the next gain must come from less CPU time, not from more workers.
 
 ### What each change gained
 
