@@ -171,7 +171,7 @@ _BUGS = {
     "lease_timed_from_reply": PlantedBug(
         "P2 I6", Lease, "compute_expiry", lambda self, round_, granted_seconds, now: now + granted_seconds
     ),
-    "no_lease_check": PlantedBug("P2 I6", Lease, "is_held", lambda self, now: self.applied_version > 0),
+    "no_lease_check": PlantedBug("P2 P6 I6", Lease, "is_held", lambda self, now: self.applied_version > 0),
     "no_round_without_token": PlantedBug("P3", Lease, "has_checked_since", lambda self, number: True),
     "earlier_round_reused": PlantedBug("P3", Lease, "has_checked_since", join_running_round),
     "token_ignored": PlantedBug("P3", Lease, "has_reached", lambda self, min_version: True),

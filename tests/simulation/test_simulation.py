@@ -92,7 +92,8 @@ def test_planted_bug_is_detected_and_its_seed_replays(name):
 
 
 @pytest.mark.parametrize(
-    ("name", "property_name"), [("erasure_answered_before_commit", "P1"), ("restore_stops_at_watermark", "I9")]
+    ("name", "property_name"),
+    [("erasure_answered_before_commit", "P1"), ("restore_stops_at_watermark", "I9"), ("no_lease_check", "P2")],
 )
 def test_planted_bug_is_also_detected_by_its_own_check(name, property_name):
     """The first seed that detects one of these may report a consequence of it."""
