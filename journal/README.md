@@ -78,6 +78,7 @@ before the split into subpackages.
 
 ## The speed of a wave
 
+- [The medium wave after the fixes of 0.8.0](decisions/wave-after-the-fixes.md)
 - [The data path of a job](decisions/job-data-path.md)
 - [Reduce first, then broadcast](decisions/sum-distribution.md)
 - [Sums in stripes, without a root](decisions/striped-sums.md)

@@ -11,7 +11,7 @@ No speed work merges while a known bug loses data or gives a wrong answer, so mo
 | Measure | Released | Target | Now |
 |---|---|---|---|
 | Known bugs that lose data or answer wrongly | 16 of 29 known issues, and more unlisted | None | **Missed: one.** [A paused original](bugs/identity-paused-original-serves.md) serves for 6 s after its replacement has erased a user. Others remain as [stated limits](../docs/known-issues.md). |
-| The whole of CI | 17 to 23 minutes | 10 minutes, three times in a row | 12 min 18 s on about half of the machine ([runs](decisions/ci-duration.md)) |
+| The whole of CI | 17 to 23 minutes | 10 minutes, three times in a row | 9 min 53 s and 9 min 29 s in the first two runs on an idle machine, so the margin is thin ([runs](decisions/ci-duration.md)) |
 | CPU time of a three-node start | 24 s | 5 s | Met: 2.6 s ([fork server](decisions/fork-server.md)) |
 | The scheduler's queues; constants | 13; 57 | 1; 20 | One fair queue, with an instance for each kind of slot; 20, besides the fences' 5 and the numbers of its table ([entry](decisions/one-scheduler.md)) |
 | The first ensemble as a special case | 49 lines | None | **Missed:** about 30 ([what remains](decisions/migrations.md)) |
@@ -30,7 +30,7 @@ Python loops. Each ingest now waits for a write to the ledger archive, which add
 | The same with the leader's machine killed a second into it; with a zone cut off | 8.5 s; 8 s at production (0.3.0) | 9 s; 9 s | Not measured |
 | Production (its kernels and fixed steps need 1.5 to 1.9 s); with one link at 20 Mbit/s | 4.7-5.2 s; 16-26 s (0.3.0) | 2.5 s; 8 s | Not measured |
 | Wide | 8.4 s | 4 s | Not measured |
-| Medium | 1.85-1.95 s | 0.9 s, and a third of Vowpal Wabbit's offline retrain | No work yet. 2.1-2.3 s against 1.7-2.2 s for 0.7.0, on a busy host ([runs](decisions/one-scheduler.md)) |
+| Medium | 1.85-1.95 s | 0.9 s, and a third of Vowpal Wabbit's offline retrain | **Missed, and slower than released:** 1.58-1.91 s against 1.32-1.68 s in alternate runs ([entry](decisions/wave-after-the-fixes.md)). No speed work yet. |
 | One erasure acknowledged, p50, at wide and large: quiet; in a wave | 1.5-1.8 s; 1.7-2.2 s (wide) | 0.15 s; 0.5 s | Not measured |
 | Fleet: acknowledgment p50; wave; the leader's CPU | 20 s, and an election; 21 s at 160 nodes; saturated | 0.3 s; 3 s; half a core | Not measured |
 | Fleet: 5,000,000 accounts | 59 s at 160 nodes, and an election | 15 s, with none | Not measured |

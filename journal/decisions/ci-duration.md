@@ -116,3 +116,11 @@ minutes and the linters 0.3, concurrently with the tests. The installation and t
 
 A sampling thread that walked the main thread's frames found the waits above. It crashed one worker of Python 3.11, and counts every
 call that releases the GIL too often, so it is not in the repository.
+
+### On an idle machine
+
+Two runs of 274ff93a, each in a fresh clone with nothing else running, passed in 9 min 53 s and 9 min 29 s, with 5,961 tests. The estimate from the CPU time was 7 minutes, and
+was wrong; where the other minutes go is not traced. The margin to 10 minutes is thin, so every new cluster test needs a saving elsewhere.
+
+The simulation's planted bug `no_lease_check` is now first detected as a missed deadline (P6), because its seeds draw other schedules. The test accepts that, and a second one still
+requires that a seed reports P2.
