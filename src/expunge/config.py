@@ -21,6 +21,8 @@ PORTS_PER_NODE = 50
 MIN_QUORUM_SIZE = 3
 MAX_QUORUM_SIZE = 5
 FIRST_QUORUM_GENERATION = 1
+MAX_LABEL_COUNT = 64
+LABEL_NAME_PATTERN = r"\A[A-Za-z0-9][A-Za-z0-9_-]{0,62}\Z"
 
 Aggregation = Literal["mean_logit", "mean_probability", "majority_vote", "confidence_weighted", "count_weighted"]
 IdType = Literal["auto", "string", "integer", "uuid", "phone", "email"]
@@ -93,6 +95,13 @@ class EnsembleConfig(SpecificationSection, frozen=True):
     # Expunge sets this for a cluster that has refused damaged ids since its creation. It scans the stored ids of an
     # older one once.
     has_checked_ids: bool = False
+    # The model learns these names of a record's `labels`, in place of its `label`, and applies its `weight`.
+    label_names: Annotated[tuple[str, ...], Meta(max_length=MAX_LABEL_COUNT)] = ()
+    # The one of `label_names` for which a record's `label` counts, unless its `labels` has a value for that name.
+    default_label_name: str | None = None
+    # Above 0, records and predictions may carry `features`, a vector of this length, beside `text`. It needs
+    # `label_names`.
+    extra_feature_count: Annotated[int, Meta(ge=0, le=1024)] = 0
 
     def __post_init__(self) -> None:
         super().__post_init__()
@@ -102,6 +111,21 @@ class EnsembleConfig(SpecificationSection, frozen=True):
             re.compile(self.user_id_pattern or "", re.ASCII)
         except re.error as error:
             raise ValueError(f"user_id_pattern is no regular expression: {error}") from None
+        self._check_label_keys()
+
+    def _check_label_keys(self) -> None:
+        for name in self.label_names:
+            if not re.match(LABEL_NAME_PATTERN, name):
+                raise ValueError(
+                    f"label_names has {name!r}, but a name has 1 to 63 letters, digits, underscores and hyphens, and"
+                    " starts with a letter or a digit"
+                )
+            if self.label_names.count(name) > 1:
+                raise ValueError(f"label_names has {name!r} more than once")
+        if self.default_label_name not in (None, *self.label_names):
+            raise ValueError(f"default_label_name is {self.default_label_name!r}, which is not in label_names")
+        if self.extra_feature_count and (self.feature_count or not self.label_names):
+            raise ValueError("extra_feature_count needs label_names, and feature_count = 0")
 
     def get_aggregation(self) -> Aggregation:
         return self.aggregation or ("confidence_weighted" if self.placement == "id_block" else "mean_logit")
