@@ -67,9 +67,9 @@ def test_false_declaration_of_linearity_is_detected(monkeypatch):
 def test_linear_weights_that_a_sum_cannot_hold_are_refused():
     model = load_model(create_specification(LINEAR_MODEL))
     weights = model.create_state()
-    assert "initial layout" in find_weights_error(model, weights | {"bias": np.zeros(2, np.float32)}, 0)
+    assert "initial layout" in find_weights_error(model, weights | {"bias": np.zeros(2, np.float32)}, EnsembleConfig())
     weights["weights"][5] = 2e6
-    assert "'weights'" in find_weights_error(model, weights, 0)
+    assert "'weights'" in find_weights_error(model, weights, EnsembleConfig())
 
 
 def test_initial_layout_is_computed_once_for_each_model():
@@ -82,7 +82,7 @@ def test_initial_layout_is_computed_once_for_each_model():
 
     model = UnhashableLinearModel(TrainingSpecification())
     weights = model.export_weights(ByteModel.create_state(model))
-    assert [find_weights_error(model, weights, 0) for _ in range(3)] == [None] * 3
+    assert [find_weights_error(model, weights, EnsembleConfig()) for _ in range(3)] == [None] * 3
     assert model.state_count == 1
 
 

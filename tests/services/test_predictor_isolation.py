@@ -53,7 +53,10 @@ async def test_nan_logit_is_an_error_under_every_aggregation(tmp_path, monkeypat
 
 def test_model_that_omits_a_score_gives_an_error():
     ensemble = Mock(compute_scores=lambda inputs: np.zeros(1))
-    assert str(scoring.Scorer(0).compute_scores(ensemble, ["a", "b"], 2)) == "the model returned 1 scores for 2 inputs"
+    assert (
+        str(scoring.Scorer(EnsembleConfig()).compute_scores(ensemble, ["a", "b"], 2))
+        == "the model returned 1 scores for 2 inputs"
+    )
 
 
 @pytest.mark.parametrize("is_inline", [True, False])

@@ -32,7 +32,7 @@ def slow_down_plugin(monkeypatch):
     threads, compute_logits = [], ByteModel.compute_logits
 
     def compute_slowly(model, weights, inputs):
-        if unpack_texts(inputs) != unpack_texts(create_probe_input(0)):
+        if unpack_texts(inputs) != unpack_texts(create_probe_input(EnsembleConfig())):
             threads.append(threading.current_thread())
         time.sleep(0.001 * count_inputs(inputs))
         return compute_logits(model, weights, inputs)

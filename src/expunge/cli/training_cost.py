@@ -8,7 +8,7 @@ from expunge.config import TrainingSpecification
 from expunge.files.synthetic import SyntheticData
 from expunge.models.arrow_inputs import get_inputs
 from expunge.models.base import select_inputs
-from expunge.models.conformance import Slice, create_slices
+from expunge.models.conformance import Slice, create_slices, create_targets
 from expunge.models.registry import load_model
 from expunge.training.state_delta import DeltaEncoder
 
@@ -26,10 +26,10 @@ class ModelBytes(NamedTuple):
 
 
 def create_sample(specification: TrainingSpecification, text_count: int = SAMPLE_RECORD_COUNT) -> Slice:
-    if specification.ensemble.feature_count:
+    if specification.ensemble.feature_count or specification.ensemble.extra_feature_count:
         return create_slices(specification)[-1]
     table = SyntheticData().generate_held_out(text_count).combine_chunks()
-    return get_inputs(table), table["label"].to_numpy()
+    return get_inputs(table), create_targets(specification.ensemble, table["label"].to_numpy())
 
 
 def measure_record_seconds(specification: TrainingSpecification) -> float:

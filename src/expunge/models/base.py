@@ -1,6 +1,7 @@
 """The interface that every model implements, and the types of its inputs."""
 
 from collections.abc import Sequence
+from dataclasses import dataclass
 from itertools import accumulate, pairwise
 from typing import Any, NamedTuple, Protocol, TypeVar, runtime_checkable
 
@@ -8,7 +9,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from expunge.config import TrainingSpecification
+from expunge.config import EnsembleConfig, TrainingSpecification
 from expunge.errors import InvalidInputError
 
 Array = NDArray[Any]
@@ -18,6 +19,7 @@ Options = TypeVar("Options")
 
 MAX_FEATURE_VALUE = np.float32(1e6)
 MAX_LINEAR_WEIGHT = 2.0**20
+UNKNOWN_LABEL = -1
 
 
 class Texts(NamedTuple):
@@ -27,8 +29,34 @@ class Texts(NamedTuple):
     offsets: NDArray[np.int64]
 
 
+class TextsWithFeatures(NamedTuple):
+    """The inputs of an ensemble with `extra_feature_count`."""
+
+    texts: Texts
+    # Of shape (row_count, extra_feature_count). A row is zero where `has_features` is False.
+    features: NDArray[np.float32]
+    has_features: NDArray[np.bool_]
+
+
+@dataclass(frozen=True, slots=True)
+class Targets:
+    """What the records of an ensemble with `label_names` teach. Its length and its indexes are those of the rows."""
+
+    # Of shape (row_count, len(label_names)), with 0, 1 or UNKNOWN_LABEL. Each row of `train_slice` has a known label.
+    labels: NDArray[np.int8]
+    # Each record's positive `weight`, or 1.
+    record_weights: NDArray[np.float32]
+
+    def __len__(self) -> int:
+        return len(self.labels)
+
+    def __getitem__(self, rows: slice | Array) -> "Targets":
+        return Targets(self.labels[rows], self.record_weights[rows])
+
+
 # A matrix has the shape (row_count, feature_count).
-Inputs = Texts | NDArray[np.float32]
+Inputs = Texts | TextsWithFeatures | NDArray[np.float32]
+Labels = Targets | NDArray[np.int8]
 
 
 @runtime_checkable
@@ -37,6 +65,10 @@ class Model(Protocol):
 
     An instance holds no training state, and several threads may call it at once. Every result depends only on the
     specification and the arguments. `expunge check-model` tests these rules.
+
+    A class that sets `supports_label_names = True` is one classifier for each of `specification.ensemble.label_names`,
+    if that is not empty. It then gets Targets as `labels`, and TextsWithFeatures as `inputs` if `extra_feature_count`
+    is above 0. All its logits have a further, last axis, in the order of `label_names`.
     """
 
     # Change this whenever the same records would give other weights.
@@ -45,8 +77,11 @@ class Model(Protocol):
     def create_state(self) -> State:
         """Return all training state before the first record, including that of the optimizer."""
 
-    def train_slice(self, state: State, inputs: Inputs, labels: NDArray[np.int8]) -> None:
-        """Train on the records of one slice in the given order, and update the arrays of `state` in place."""
+    def train_slice(self, state: State, inputs: Inputs, labels: Any) -> None:
+        """Train on the records of one slice in the given order, and update the arrays of `state` in place.
+
+        `labels` is int8[row_count], or Targets.
+        """
 
     def export_weights(self, state: State) -> Weights:
         """Return the arrays that predictions need, without changing `state`."""
@@ -82,6 +117,11 @@ def is_linear(model: Model) -> bool:
     return bool(getattr(model, "is_linear", False))
 
 
+def get_logit_shape(ensemble: EnsembleConfig, row_count: int) -> tuple[int, ...]:
+    """Return the shape of the logits, and of the scores, of `row_count` inputs."""
+    return (row_count, len(ensemble.label_names)) if ensemble.label_names else (row_count,)
+
+
 def pack_texts(texts: Sequence[str]) -> Texts:
     joined_text = "".join(texts)
     sizes = map(len, texts if joined_text.isascii() else [text.encode("utf-8", "replace") for text in texts])
@@ -95,20 +135,56 @@ def unpack_texts(texts: Texts) -> list[str]:
 
 
 def count_inputs(inputs: Inputs) -> int:
+    if isinstance(inputs, TextsWithFeatures):
+        return len(inputs.features)
     return len(inputs.offsets) - 1 if isinstance(inputs, Texts) else len(inputs)
 
 
 def select_inputs(inputs: Inputs, start: int, end: int) -> Inputs:
     """Return a view of the rows from `start` up to `end`."""
-    return Texts(inputs.data, inputs.offsets[start : end + 1]) if isinstance(inputs, Texts) else inputs[start:end]
+    if isinstance(inputs, TextsWithFeatures):
+        texts = _select_texts(inputs.texts, start, end)
+        return TextsWithFeatures(texts, inputs.features[start:end], inputs.has_features[start:end])
+    return _select_texts(inputs, start, end) if isinstance(inputs, Texts) else inputs[start:end]
+
+
+def _select_texts(texts: Texts, start: int, end: int) -> Texts:
+    return Texts(texts.data, texts.offsets[start : end + 1])
 
 
 def take_inputs(inputs: Inputs, rows: Array) -> Inputs:
     """Return a copy of the rows at the indexes `rows`, of which there is at least one."""
-    if not isinstance(inputs, Texts):
-        return np.take(inputs, rows, axis=0)
-    texts = [inputs.data[inputs.offsets[row] : inputs.offsets[row + 1]] for row in rows.tolist()]
-    return Texts(np.concatenate(texts), np.fromiter(accumulate(map(len, texts), initial=0), np.int64))
+    if isinstance(inputs, TextsWithFeatures):
+        return TextsWithFeatures(_take_texts(inputs.texts, rows), inputs.features[rows], inputs.has_features[rows])
+    return _take_texts(inputs, rows) if isinstance(inputs, Texts) else np.take(inputs, rows, axis=0)
+
+
+def _take_texts(texts: Texts, rows: Array) -> Texts:
+    parts = [texts.data[texts.offsets[row] : texts.offsets[row + 1]] for row in rows.tolist()]
+    return Texts(np.concatenate(parts), np.fromiter(accumulate(map(len, parts), initial=0), np.int64))
+
+
+def pack_records(inputs: Inputs, labels: Labels) -> dict[str, Array]:
+    """Return the arrays of `inputs` and `labels` by name. All but `data` and `offsets` have one row for each record."""
+    arrays: dict[str, Array]
+    if isinstance(inputs, TextsWithFeatures):
+        arrays = inputs.texts._asdict() | {"features": inputs.features, "has_features": inputs.has_features}
+    else:
+        arrays = inputs._asdict() if isinstance(inputs, Texts) else {"features": inputs}
+    if isinstance(labels, Targets):
+        return arrays | {"labels": labels.labels, "record_weights": labels.record_weights}
+    return arrays | {"labels": labels}
+
+
+def unpack_records(arrays: dict[str, Array]) -> tuple[Inputs, Labels]:
+    """Return the arguments of `pack_records`."""
+    labels = Targets(arrays["labels"], arrays["record_weights"]) if "record_weights" in arrays else arrays["labels"]
+    if "data" not in arrays:
+        return arrays["features"], labels
+    texts = Texts(arrays["data"], arrays["offsets"])
+    if "features" not in arrays:
+        return texts, labels
+    return TextsWithFeatures(texts, arrays["features"], arrays["has_features"]), labels
 
 
 def clamp_features(vectors: Array) -> Array:
@@ -124,9 +200,16 @@ def parse_options(specification: TrainingSpecification, options_type: type[Optio
         raise InvalidInputError(f"model.options of {specification.model.name!r}: {error}") from error
 
 
+def get_texts(inputs: Inputs) -> Texts:
+    """Return the texts of `inputs`, or raise InvalidInputError."""
+    if isinstance(inputs, np.ndarray):
+        raise InvalidInputError("the model takes texts")
+    return inputs.texts if isinstance(inputs, TextsWithFeatures) else inputs
+
+
 def check_inputs(inputs: Inputs, feature_count: int, labels: Array | None = None) -> None:
     """Raise InvalidInputError for shapes that would make a kernel read out of bounds."""
-    actual_shape = () if isinstance(inputs, Texts) else inputs.shape[1:]
+    actual_shape = inputs.shape[1:] if isinstance(inputs, np.ndarray) else () if isinstance(inputs, Texts) else None
     if actual_shape != ((feature_count,) if feature_count else ()):
         expected = f"vectors of {feature_count} features" if feature_count else "texts"
         raise InvalidInputError(f"the model takes {expected}")

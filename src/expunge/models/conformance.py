@@ -12,17 +12,22 @@ from itertools import pairwise
 import msgspec
 import numpy as np
 
-from expunge.config import TrainingSpecification
+from expunge.config import EnsembleConfig, TrainingSpecification
 from expunge.errors import InvalidInputError
 from expunge.models.base import (
+    UNKNOWN_LABEL,
     Array,
     Inputs,
+    Labels,
     Model,
     MultiVoterModel,
     StackedModel,
     State,
+    Targets,
+    TextsWithFeatures,
     Weights,
     count_inputs,
+    get_logit_shape,
     is_linear,
     pack_texts,
     select_inputs,
@@ -36,7 +41,7 @@ from expunge.models.validation import find_weights_error
 from expunge.models.weight_memory import WeightStack, create_memory_file
 from expunge.models.weights import compute_weights_digest, decode_weights, encode_weights
 
-Slice = tuple[Inputs, Array]
+Slice = tuple[Inputs, Labels]
 
 _SLICE_SIZES = (150, 1, 67, 300)
 _WORDS = ("free", "Money", "hello", "lunch?", "WIN", "2024", "привет", "Straße", "免费", "😀", "a.example/x", "")
@@ -90,8 +95,29 @@ def create_slices(specification: TrainingSpecification, seed: int = 0) -> list[S
         inputs.flags.writeable = False
     else:
         inputs = pack_texts([" ".join(generator.choice(_WORDS[label:], generator.integers(12))) for label in labels])
+        if feature_count := specification.ensemble.extra_feature_count:
+            has_features = generator.random(len(labels)) < 0.75
+            features = (generator.random((len(labels), feature_count), np.float32) + labels[:, None]) * has_features[
+                :, None
+            ]
+            features.flags.writeable = has_features.flags.writeable = False
+            inputs = TextsWithFeatures(inputs, features, has_features)
     labels.flags.writeable = False
-    return [(select_inputs(inputs, start, end), labels[start:end]) for start, end in pairwise(bounds)]
+    targets = create_targets(specification.ensemble, labels)
+    return [(select_inputs(inputs, start, end), targets[start:end]) for start, end in pairwise(bounds)]
+
+
+def create_targets(ensemble: EnsembleConfig, labels: Array) -> Labels:
+    """Return `labels` as `train_slice` takes them. Further names have noisy copies, a quarter of them unknown."""
+    if not ensemble.label_names:
+        return labels
+    generator, shape = np.random.default_rng(0), (len(labels), len(ensemble.label_names))
+    named_labels = (labels[:, None] ^ (generator.random(shape) < 0.2)).astype(np.int8)
+    named_labels[generator.random(shape) < 0.25] = UNKNOWN_LABEL
+    named_labels[:, 0] = labels
+    record_weights = generator.choice(np.array([0.5, 1, 1, 2], np.float32), len(labels))
+    named_labels.flags.writeable = record_weights.flags.writeable = False
+    return Targets(named_labels, record_weights)
 
 
 def train_slices(model: Model, slices: Sequence[Slice], state: State | None = None) -> State:
@@ -127,7 +153,7 @@ def _check_state_update(specification: TrainingSpecification) -> None:
         weights_digest != initial_digest, "train_slice did not change the weights: update `state` in place"
     )
     _require_condition(compute_weights_digest(state) == state_digest, "export_weights changed `state`")
-    if error := find_weights_error(model, model.export_weights(state), specification.ensemble.feature_count):
+    if error := find_weights_error(model, model.export_weights(state), specification.ensemble):
         raise InvalidInputError(error)
 
 
@@ -194,10 +220,10 @@ def _check_predictions(specification: TrainingSpecification) -> None:
     inputs = slices[-1][0]
     row_count = count_inputs(inputs)
     weights = model.export_weights(train_slices(model, slices))
-    logits = model.compute_logits(weights, inputs)
+    logits, shape = model.compute_logits(weights, inputs), get_logit_shape(specification.ensemble, row_count)
     _require_condition(
-        logits.shape == (row_count,) and logits.dtype == np.float64 and np.isfinite(logits).all(),
-        f"compute_logits must return {row_count} finite float64 values: {logits.shape=}, {logits.dtype=}",
+        logits.shape == shape and logits.dtype == np.float64 and np.isfinite(logits).all(),
+        f"compute_logits must return finite float64 values of shape {shape}: {logits.shape=}, {logits.dtype=}",
     )
     served_model, served_weights = load_model(specification), decode_weights(encode_weights(weights))
     for batch_size in (row_count, 7, 1):
@@ -241,7 +267,7 @@ def _check_stacked_logits(model: StackedModel, voters: list[Weights], inputs: In
         voter_indexes = np.random.default_rng(0).integers(len(voters), size=shape)
         batch = select_inputs(inputs, 0, shape[0])
         logits = model.compute_stacked_logits(stack.get_arrays(len(voters)), voter_indexes, batch)
-        expected = np.take_along_axis(expected_logits.T[: shape[0]], voter_indexes, axis=1)
+        expected = expected_logits[voter_indexes, np.arange(shape[0])[:, None]]
         _require_equal_logits("compute_stacked_logits", logits, expected)
 
 

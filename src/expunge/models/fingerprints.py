@@ -14,9 +14,19 @@ import numpy as np
 from blake3 import blake3
 
 from expunge.catalog import ModelFingerprint, PinRole
-from expunge.config import TrainingSpecification
+from expunge.config import EnsembleConfig, TrainingSpecification
 from expunge.errors import InvalidInputError
-from expunge.models.base import Array, Inputs, Model, Weights, pack_texts
+from expunge.models.base import (
+    Array,
+    Inputs,
+    Labels,
+    Model,
+    Targets,
+    TextsWithFeatures,
+    Weights,
+    get_logit_shape,
+    pack_texts,
+)
 from expunge.models.registry import describe_environment
 from expunge.models.weights import compute_weights_digest, decode_weights, list_encoded_parts
 
@@ -37,7 +47,7 @@ class ModelProbe:
 
     def __init__(self, specification: TrainingSpecification, model: Model) -> None:
         self._model = model
-        self._feature_count = specification.ensemble.feature_count
+        self._ensemble = specification.ensemble
         template = model.export_weights(model.create_state())
         self._weight_sets = [
             _copy_aligned({name: _create_probe_array(name, array, is_signed) for name, array in template.items()})
@@ -45,7 +55,7 @@ class ModelProbe:
         ]
 
     def compute_logits(self) -> bytes:
-        return b"".join(_compute_probe_logits(self._model, item, self._feature_count) for item in self._weight_sets)
+        return b"".join(_compute_probe_logits(self._model, item, self._ensemble) for item in self._weight_sets)
 
 
 def compute_fingerprint(specification: TrainingSpecification, model: Model, role: PinRole) -> ModelFingerprint:
@@ -114,9 +124,9 @@ def _compute_path_digest(path: Path) -> bytes:
 
 def _compute_state_digest(specification: TrainingSpecification, model: Model) -> bytes:
     """A plug-in may refuse the probe inputs. The state that it leaves is compared like any other."""
-    state, labels = model.create_state(), np.arange(len(_PROBE_TEXTS), dtype=np.int8) % 2
+    state, labels = model.create_state(), _create_probe_labels(specification.ensemble)
     try:
-        model.train_slice(state, _create_probe_inputs(specification.ensemble.feature_count), labels)
+        model.train_slice(state, _create_probe_inputs(specification.ensemble), labels)
     except Exception:
         return blake3(compute_weights_digest(state)).digest()
     return compute_weights_digest(state)
@@ -128,23 +138,31 @@ def _compute_initial_logits_digest(specification: TrainingSpecification, model: 
         name: np.where(array == 0, _create_probe_array(name, array, True), array)
         for name, array in model.export_weights(model.create_state()).items()
     }
-    return blake3(_compute_probe_logits(model, _copy_aligned(weights), specification.ensemble.feature_count)).digest()
+    return blake3(_compute_probe_logits(model, _copy_aligned(weights), specification.ensemble)).digest()
 
 
-def _compute_probe_logits(model: Model, weights: Weights, feature_count: int) -> bytes:
+def _compute_probe_logits(model: Model, weights: Weights, ensemble: EnsembleConfig) -> bytes:
     """A plug-in may refuse the inputs or the weights. That result is NaN, and is compared like any other."""
-    logits = np.full(len(_PROBE_TEXTS), np.nan, "<f8")
+    logits = np.full(get_logit_shape(ensemble, len(_PROBE_TEXTS)), np.nan, "<f8")
     with contextlib.suppress(Exception), np.errstate(all="ignore"):
-        logits[:] = model.compute_logits(weights, _create_probe_inputs(feature_count))
+        logits[:] = model.compute_logits(weights, _create_probe_inputs(ensemble))
     logits[np.isnan(logits)] = np.nan  # NaN has many encodings.
     return logits.tobytes()
 
 
-def _create_probe_inputs(feature_count: int) -> Inputs:
-    if not feature_count:
+def _create_probe_labels(ensemble: EnsembleConfig) -> Labels:
+    labels = (np.indices(get_logit_shape(ensemble, len(_PROBE_TEXTS))).sum(axis=0) % 2).astype(np.int8)
+    return Targets(labels, np.ones(len(labels), np.float32)) if ensemble.label_names else labels
+
+
+def _create_probe_inputs(ensemble: EnsembleConfig) -> Inputs:
+    if not (feature_count := ensemble.feature_count or ensemble.extra_feature_count):
         return pack_texts(_PROBE_TEXTS)
     features = _create_probe_array("features", np.zeros((len(_PROBE_TEXTS), feature_count), np.float32), True)
-    return _copy_aligned({"features": 8 * features}, is_writable=True)["features"]
+    features = _copy_aligned({"features": 8 * features}, is_writable=True)["features"]
+    if ensemble.feature_count:
+        return features
+    return TextsWithFeatures(pack_texts(_PROBE_TEXTS), features, np.ones(len(features), np.bool_))
 
 
 def _create_probe_array(name: str, template: Array, is_signed: bool) -> Array:

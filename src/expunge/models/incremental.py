@@ -3,11 +3,11 @@
 A job gives such a model the stored records without copying them, and stores only the rows that it reports as changed.
 """
 
-from typing import Protocol, TypeGuard
+from typing import Any, Protocol, TypeGuard
 
 import numpy as np
 
-from expunge.models.base import Array, Inputs, Model, State
+from expunge.models.base import Array, Inputs, Labels, Model, State
 
 
 class IncrementalModel(Model, Protocol):
@@ -16,7 +16,7 @@ class IncrementalModel(Model, Protocol):
     # The C-contiguous arrays of the state that share their first dimension, and that change in few rows.
     sparse_array_names: tuple[str, ...]
 
-    def train_ranges(self, state: State, inputs: Inputs, labels: Array, ranges: Array, changed_rows: Array) -> None:
+    def train_ranges(self, state: State, inputs: Inputs, labels: Any, ranges: Array, changed_rows: Array) -> None:
         """Train on the records [start, end) of each row of `ranges` (int64[n, 2], ascending, with n > 0).
 
         Set the bit in `changed_rows` (see `create_row_bitmap`) of each row that is written in any sparse array.
@@ -36,6 +36,6 @@ def create_row_bitmap(model: IncrementalModel, state: State) -> Array:
     return np.zeros(-(-len(state[model.sparse_array_names[0]]) // 64), np.uint64)
 
 
-def train_all_rows(model: IncrementalModel, state: State, inputs: Inputs, labels: Array) -> None:
+def train_all_rows(model: IncrementalModel, state: State, inputs: Inputs, labels: Labels) -> None:
     """Implement `train_slice` by `train_ranges`."""
     model.train_ranges(state, inputs, labels, np.array([[0, len(labels)]]), create_row_bitmap(model, state))

@@ -31,7 +31,7 @@ class LinearFusion:
             weights[name].flags.writeable = False
 
         def compute_scores(inputs: Inputs) -> Array:
-            logits = np.ascontiguousarray(self._model.compute_logits(weights, inputs), np.float64)
+            logits = np.asarray(self._model.compute_logits(weights, inputs))
             return aggregate_logits(logits[np.newaxis], RULES.index("mean_logit"))
 
         return compute_scores

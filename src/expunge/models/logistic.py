@@ -68,7 +68,7 @@ class LogisticModel:
             )
         else:
             for start, end in ranges.tolist():
-                vectors = clamp_features(inputs[start:end])
+                vectors = clamp_features(np.asarray(inputs)[start:end])
                 linear.train_vectors(parameters, bias, vectors, labels[start:end], self.learning_rate, changed_rows)
 
     def export_weights(self, state: State) -> Weights:

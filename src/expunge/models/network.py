@@ -82,4 +82,4 @@ class NetworkModel:
         if isinstance(inputs, Texts):
             return featurize_texts(*inputs, CHARACTER_TABLE, self._index_count - 1)
         indexes = np.tile(np.arange(self._feature_count, dtype=np.uint32), len(inputs))
-        return indexes, clamp_features(inputs).ravel(), np.arange(len(inputs) + 1) * self._feature_count
+        return indexes, clamp_features(np.asarray(inputs)).ravel(), np.arange(len(inputs) + 1) * self._feature_count

@@ -3,7 +3,7 @@
 import numpy as np
 
 from expunge.config import TrainingSpecification
-from expunge.models.base import Array, Inputs, State, Weights, check_inputs
+from expunge.models.base import Array, Inputs, State, Weights, check_inputs, get_texts
 from expunge.models.character_table import SKELETON_TABLE
 from expunge.models.incremental import train_all_rows
 from expunge.models.kernels import feature_codes, subword
@@ -44,7 +44,7 @@ class SubwordModel:
         check_inputs(inputs, 0, labels)
         arrays = state["rows"], state["bias"], state["record_counts"]
         subword.train_texts(
-            *arrays, inputs[0], inputs[1], SKELETON_TABLE, labels, self.weight_scale, ranges, changed_rows
+            *arrays, *get_texts(inputs), SKELETON_TABLE, labels, self.weight_scale, ranges, changed_rows
         )
 
     def export_weights(self, state: State) -> Weights:
@@ -58,4 +58,4 @@ class SubwordModel:
     def evaluate_inputs(self, weights: Array, scale: float, bias: float, as_probability: bool, inputs: Inputs) -> Array:
         """Return the logit or the probability of each input. `weights` holds codes or integers, in units of `scale`."""
         check_inputs(inputs, 0)
-        return subword.evaluate_texts(weights, scale, bias, as_probability, inputs[0], inputs[1], SKELETON_TABLE)
+        return subword.evaluate_texts(weights, scale, bias, as_probability, *get_texts(inputs), SKELETON_TABLE)

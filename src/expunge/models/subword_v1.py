@@ -3,7 +3,7 @@
 import numpy as np
 
 from expunge.config import TrainingSpecification
-from expunge.models.base import Array, Inputs, State, Weights, check_inputs
+from expunge.models.base import Array, Inputs, State, Weights, check_inputs, get_texts
 from expunge.models.character_table import CHARACTER_TABLE
 from expunge.models.incremental import train_all_rows
 from expunge.models.kernels import fixed_point, subword_v1
@@ -43,7 +43,7 @@ class SubwordModelV1:
         check_inputs(inputs, 0, labels)
         arrays = state["parameters"].reshape(-1), state["bias"], state["label_totals"]
         subword_v1.train_texts(
-            *arrays, inputs[0], inputs[1], CHARACTER_TABLE, labels, self.learning_rate, ranges, changed_rows
+            *arrays, *get_texts(inputs), CHARACTER_TABLE, labels, self.learning_rate, ranges, changed_rows
         )
 
     def export_weights(self, state: State) -> Weights:
@@ -66,4 +66,4 @@ class SubwordModelV1:
     def evaluate_inputs(self, weights: Array, scale: float, bias: float, as_probability: bool, inputs: Inputs) -> Array:
         """Return the logit or the probability of each input under the weights `scale * weights`."""
         check_inputs(inputs, 0)
-        return subword_v1.evaluate_texts(weights, scale, bias, as_probability, inputs[0], inputs[1], CHARACTER_TABLE)
+        return subword_v1.evaluate_texts(weights, scale, bias, as_probability, *get_texts(inputs), CHARACTER_TABLE)

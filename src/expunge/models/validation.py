@@ -5,7 +5,18 @@ from collections.abc import Callable
 
 import numpy as np
 
-from expunge.models.base import MAX_LINEAR_WEIGHT, Inputs, Model, State, Weights, is_linear, pack_texts
+from expunge.config import EnsembleConfig
+from expunge.models.base import (
+    MAX_LINEAR_WEIGHT,
+    Inputs,
+    Model,
+    State,
+    TextsWithFeatures,
+    Weights,
+    get_logit_shape,
+    is_linear,
+    pack_texts,
+)
 
 # Sums of the voters' products of such values stay finite in float64.
 MAX_WEIGHT = float(np.finfo(np.float32).max)
@@ -13,9 +24,11 @@ MAX_WEIGHT = float(np.finfo(np.float32).max)
 MAX_PROBE_LOGIT = 1e6
 
 
-def create_probe_input(feature_count: int) -> Inputs:
+def create_probe_input(ensemble: EnsembleConfig) -> Inputs:
     """Return one input that every model must accept. Its logit is close to the model's bias."""
-    return np.zeros((1, feature_count), np.float32) if feature_count else pack_texts(["text"])
+    if feature_count := ensemble.extra_feature_count:
+        return TextsWithFeatures(pack_texts(["text"]), np.zeros((1, feature_count), np.float32), np.zeros(1, np.bool_))
+    return np.zeros((1, ensemble.feature_count), np.float32) if ensemble.feature_count else pack_texts(["text"])
 
 
 def _describe_layout(weights: Weights) -> str:
@@ -28,7 +41,7 @@ def _describe_initial_layout(create_state: Callable[[], State], export_weights: 
     return _describe_layout(export_weights(create_state()))
 
 
-def find_weights_error(model: Model, weights: Weights, feature_count: int) -> str | None:
+def find_weights_error(model: Model, weights: Weights, ensemble: EnsembleConfig) -> str | None:
     """Return why `weights` must not vote, or None if they are valid."""
     if is_linear(model) or hasattr(model, "compute_stacked_logits"):
         layout, expected = _describe_layout(weights), _describe_initial_layout(model.create_state, model.export_weights)
@@ -41,7 +54,13 @@ def find_weights_error(model: Model, weights: Weights, feature_count: int) -> st
             array.max(initial=0)
         ) <= limit:
             return f"the exported array {name!r} has a value that is not finite or exceeds {limit:.1e}"
-    logit = float(model.compute_logits(weights, create_probe_input(feature_count))[0])
+    logits, shape = (
+        np.asarray(model.compute_logits(weights, create_probe_input(ensemble))),
+        get_logit_shape(ensemble, 1),
+    )
+    if ensemble.label_names and logits.shape != shape:
+        return f"compute_logits must return the shape {shape} for one input, not {logits.shape}"
+    logit = float(logits.flat[np.abs(logits).argmax()])
     if not abs(logit) <= MAX_PROBE_LOGIT:
         return f"the exported weights give a probe input the logit {logit:g}; the limit is {MAX_PROBE_LOGIT:g}"
     return None

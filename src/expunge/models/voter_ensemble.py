@@ -14,8 +14,10 @@ from expunge.models.base import (
     MultiVoterModel,
     StackedModel,
     Texts,
+    TextsWithFeatures,
     Weights,
     count_inputs,
+    get_logit_shape,
     select_inputs,
     take_inputs,
 )
@@ -87,13 +89,13 @@ class VoterEnsemble:
         if self._stacked_model is not None and row_count > chunk_size:
             chunks = (select_inputs(inputs, start, start + chunk_size) for start in range(0, row_count, chunk_size))
             return np.concatenate([self.compute_scores(chunk) for chunk in chunks])
-        return aggregate_logits(np.ascontiguousarray(self._compute_logits(inputs), np.float64), self._rule)
+        return aggregate_logits(np.asarray(self._compute_logits(inputs)), self._rule)
 
     def _compute_logits(self, inputs: Inputs) -> Array:
         """Return one column for each input, with the logits of its voters."""
         if self._stacked_model is not None:
             slot_indexes = self._slot_indexes[self._select_voters(inputs)]
-            return self._stacked_model.compute_stacked_logits(self._stacked_arrays, slot_indexes, inputs).T
+            return self._stacked_model.compute_stacked_logits(self._stacked_arrays, slot_indexes, inputs).swapaxes(0, 1)
         if self._selected_count < self.voter_count:
             return self._compute_selected_logits(inputs, self._select_voters(inputs))
         if self._multi_voter_model is not None:
@@ -104,7 +106,9 @@ class VoterEnsemble:
         """Return one row for each input, with the positions of its voters in `_ordered_voters`."""
         if self._selected_count == self.voter_count:
             return np.tile(np.arange(self.voter_count), (count_inputs(inputs), 1))
-        if not isinstance(inputs, Texts):
+        if isinstance(inputs, TextsWithFeatures):
+            inputs = inputs.texts
+        elif not isinstance(inputs, Texts):
             # Adding 0 turns -0.0 into 0.0, so that equal vectors have equal bytes.
             data = (inputs + np.float32(0)).ravel().view(np.uint8)
             inputs = Texts(data, np.arange(len(inputs) + 1) * inputs.shape[1] * inputs.itemsize)
@@ -112,10 +116,10 @@ class VoterEnsemble:
 
     def _compute_selected_logits(self, inputs: Inputs, positions: Array) -> Array:
         """Call each selected voter once, with the inputs that selected it."""
-        logits = np.empty(positions.size)
+        logits = np.empty(get_logit_shape(self._config, positions.size))
         order = np.argsort(positions, axis=None, kind="stable")
         distinct_positions, starts = np.unique(positions.ravel()[order], return_index=True)
         for position, pairs in zip(distinct_positions, np.split(order, starts[1:]), strict=False):
             voter_inputs = take_inputs(inputs, pairs // self._selected_count)
             logits[pairs] = self._model.compute_logits(self._ordered_voters[position], voter_inputs)
-        return logits.reshape(positions.shape).T
+        return logits.reshape(positions.shape + logits.shape[1:]).swapaxes(0, 1)

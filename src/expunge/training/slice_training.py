@@ -1,6 +1,7 @@
 """The training step that jobs and audits share."""
 
 import itertools
+from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
 
@@ -10,7 +11,7 @@ import pyarrow as pa
 from expunge.data.kernels.columns import get_contiguous_array
 from expunge.data.kernels.row_removal import list_remaining_ranges
 from expunge.models.arrow_inputs import get_inputs
-from expunge.models.base import Inputs, Model, State, Texts, select_inputs
+from expunge.models.base import Inputs, Labels, Model, State, pack_records, select_inputs, unpack_records
 from expunge.models.incremental import create_row_bitmap, is_incremental
 
 # `train_slice` gets a slice with more input bytes in consecutive parts. The value determines weights, so it is fixed.
@@ -22,13 +23,13 @@ class SlicePart(NamedTuple):
 
     slice_index: int
     inputs: Inputs
-    labels: np.ndarray
+    labels: Labels
     ranges: np.ndarray
     record_count: int
 
 
 def split_slices(
-    inputs: Inputs, labels: np.ndarray, slice_indexes: Sequence[int], first_rows: Sequence[int], erased_rows: np.ndarray
+    inputs: Inputs, labels: Labels, slice_indexes: Sequence[int], first_rows: Sequence[int], erased_rows: np.ndarray
 ) -> list[SlicePart]:
     """Return a part for each slice that has rows besides the ascending `erased_rows`. Nothing is copied."""
     ranges, range_bounds, row_counts = list_remaining_ranges(np.array([*first_rows, len(labels)]), erased_rows)
@@ -66,7 +67,7 @@ def train_parts(model: Model, state: State, parts: Iterable[SlicePart], changed_
     else:
         for buffer in join_parts(parts):
             model.train_slice(state, *buffer.get_records())
-            record_count += len(buffer.labels)
+            record_count += buffer.record_count
             del buffer  # Otherwise it stays in memory while the next one fills.
     return record_count
 
@@ -75,29 +76,36 @@ class RecordBuffer:
     """Copies of records with up to MAX_CALL_BYTES of input. A bytearray grows without a second copy."""
 
     def __init__(self) -> None:
-        self.labels = bytearray()
-        self._data = bytearray()
-        self._text_offsets = bytearray(np.zeros(1, np.int64).data)
+        self.record_count = 0
+        self._input_bytes = 0
+        # By the names of `pack_records`: the bytes of each array, and an array of its type without rows.
+        self._buffers = defaultdict[str, bytearray](bytearray, offsets=bytearray(np.zeros(1, np.int64).data))
+        self._templates: dict[str, np.ndarray] = {}
 
-    def append_records(self, inputs: Inputs, labels: np.ndarray) -> int:
+    def append_records(self, inputs: Inputs, labels: Labels) -> int:
         """Append the longest prefix of the records that fits, and return its length."""
-        free_bytes = MAX_CALL_BYTES - len(self._data)
-        if isinstance(inputs, Texts):
-            data, offsets = inputs
-            count = int(offsets.searchsorted(offsets[0] + free_bytes, "right")) - 1
-            self._text_offsets += (offsets[1 : count + 1] + (len(self._data) - offsets[0])).data
-            self._data += data[offsets[0] : offsets[count]].data
-        else:
-            count = min(len(inputs), free_bytes // inputs[0].nbytes)
-            self._data += inputs[:count].data
-        self.labels += labels[:count].data
+        arrays = pack_records(inputs, labels)
+        self._templates = self._templates or {name: array[:0].copy() for name, array in arrays.items()}
+        data, offsets = arrays.pop("data", None), arrays.pop("offsets", None)
+        sizes = np.arange(len(labels) + 1) * arrays["features"][0].nbytes if "features" in arrays else 0
+        sizes = np.asarray(sizes if offsets is None else offsets - offsets[0] + sizes)
+        count = int(sizes.searchsorted(MAX_CALL_BYTES - self._input_bytes, "right")) - 1
+        if data is not None and offsets is not None:
+            self._buffers["offsets"] += (offsets[1 : count + 1] + (len(self._buffers["data"]) - offsets[0])).data
+            self._buffers["data"] += data[offsets[0] : offsets[count]].data
+        for name, array in arrays.items():
+            self._buffers[name] += array[:count].ravel().data
+        self.record_count += count
+        self._input_bytes += int(sizes[count])
         return count
 
-    def get_records(self) -> tuple[Inputs, np.ndarray]:
-        labels, offsets = np.frombuffer(self.labels, np.int8), np.frombuffer(self._text_offsets, np.int64)
-        if len(offsets) > 1:
-            return Texts(np.frombuffer(self._data, np.uint8), offsets), labels
-        return np.frombuffer(self._data, np.float32).reshape(len(labels), -1), labels
+    def get_records(self) -> tuple[Inputs, Labels]:
+        return unpack_records(
+            {
+                name: np.frombuffer(self._buffers[name], template.dtype).reshape(-1, *template.shape[1:])
+                for name, template in self._templates.items()
+            }
+        )
 
 
 def join_parts(parts: Iterable[SlicePart]) -> Iterator[RecordBuffer]:
@@ -110,5 +118,5 @@ def join_parts(parts: Iterable[SlicePart]) -> Iterator[RecordBuffer]:
                 if start < end:
                     yield buffer
                     buffer = RecordBuffer()
-    if buffer.labels:
+    if buffer.record_count:
         yield buffer

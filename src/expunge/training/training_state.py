@@ -11,7 +11,7 @@ import numpy as np
 
 from expunge.config import TrainingSpecification
 from expunge.migrations.delta_v1 import apply_delta_v1
-from expunge.models.base import Array, Inputs, Model, State
+from expunge.models.base import Inputs, Labels, Model, State
 from expunge.models.checksums import compute_voter_checksum
 from expunge.models.incremental import create_row_bitmap, is_incremental
 from expunge.models.registry import describe_environment
@@ -107,7 +107,7 @@ class LocalTrainingState:
     def train_parts(self, parts: Iterable[SlicePart]) -> int:
         return train_parts(self._model, self._get_arrays(), parts, self._encoder.changed_rows)
 
-    def train_records(self, inputs: Inputs, labels: Array) -> None:
+    def train_records(self, inputs: Inputs, labels: Labels) -> None:
         """Train on one result of `join_parts`, without another copy of it."""
         if is_incremental(self._model):
             self.train_parts([SlicePart(0, inputs, labels, np.array([[0, len(labels)]]), len(labels))])
@@ -126,7 +126,7 @@ class LocalTrainingState:
 
     def export_model(self) -> ExportedModel:
         weights = self._model.export_weights(self._get_arrays())
-        if error := find_weights_error(self._model, weights, self._specification.ensemble.feature_count):
+        if error := find_weights_error(self._model, weights, self._specification.ensemble):
             return ExportedModel([], b"", None, error)
         checksum = compute_voter_checksum(self._specification, self._model, weights)
         # Predictors share a mapping of each model that is not fused, and a sparse array would need a copy in each.
@@ -140,7 +140,7 @@ class LocalTrainingState:
         return compute_weights_digest(self._model.export_weights(self._get_arrays()))
 
     def find_model_error(self, model_data: Data) -> str | None:
-        return find_weights_error(self._model, decode_weights(model_data), self._specification.ensemble.feature_count)
+        return find_weights_error(self._model, decode_weights(model_data), self._specification.ensemble)
 
     def verify_model(self) -> None:
         """A built-in model loads nothing that can change."""

@@ -13,7 +13,7 @@ _HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 
 
 @compile_kernel((declare_input(np.float64, 2), int64), allocates=True)
-def aggregate_logits(logits: Array, rule: int) -> Array:
+def _aggregate_columns(logits: Array, rule: int) -> Array:
     """Reduce float64[voter_count, row_count] to scores by `RULES[rule]`, summing in voter order.
 
     The score of a majority vote is the share of the voters whose logit is at least 0. Under every rule, a NaN logit
@@ -34,6 +34,12 @@ def aggregate_logits(logits: Array, rule: int) -> Array:
                 total = np.nan
         scores[row] = compute_sigmoid(total / voter_count) if rule == _MEAN_LOGIT else total / voter_count
     return scores
+
+
+def aggregate_logits(logits: Array, rule: int) -> Array:
+    """Reduce the first axis of `logits`, which is that of the voters, to scores by `RULES[rule]`."""
+    columns = np.ascontiguousarray(logits, np.float64).reshape(len(logits), -1)
+    return np.reshape(_aggregate_columns(columns, rule), logits.shape[1:])
 
 
 @compile_kernel((declare_input(np.uint8), declare_input(np.int64), declare_input(np.int64), int64), allocates=True)

@@ -17,7 +17,7 @@ from setproctitle import setproctitle
 from expunge.catalog import PinRole
 from expunge.config import TrainingSpecification
 from expunge.errors import ExpungeError, InvalidInputError
-from expunge.models.base import Texts
+from expunge.models.base import unpack_records
 from expunge.models.conformance import find_plug_in_error
 from expunge.models.fingerprints import (
     ModelProbe,
@@ -54,9 +54,7 @@ class LoadedPlugIn:
             case ["start_checkpoints"]:
                 return state.start_checkpoints(), []
             case ["train_records"]:
-                arrays = decode_weights(payload)
-                inputs = arrays["features"] if "features" in arrays else Texts(arrays["data"], arrays["offsets"])
-                state.train_records(inputs, arrays["labels"])
+                state.train_records(*unpack_records(decode_weights(payload)))
             case ["encode_checkpoint", max_size_ratio, earlier_delta_bytes]:
                 checkpoint = state.encode_checkpoint(max_size_ratio, earlier_delta_bytes)
                 return checkpoint.is_full, checkpoint.parts

@@ -3,7 +3,7 @@
 from collections.abc import Iterable, Sequence
 from typing import Any
 
-from expunge.models.base import Texts
+from expunge.models.base import pack_records
 from expunge.models.weights import Buffer, list_encoded_parts
 from expunge.services.plug_ins.channel import SharedBuffers
 from expunge.services.plug_ins.process import LoadedModel, PlugInError, PlugInProcess
@@ -28,11 +28,9 @@ class RemoteTrainingState:
     def train_parts(self, parts: Iterable[SlicePart]) -> int:
         record_count = 0
         for buffer in join_parts(parts):
-            inputs, labels = buffer.get_records()
-            arrays = inputs._asdict() if isinstance(inputs, Texts) else {"features": inputs}
-            self._call("train_records", parts=list_encoded_parts(arrays | {"labels": labels}))
-            record_count += len(labels)
-            del buffer, inputs, labels, arrays  # Otherwise they stay in memory while the next buffer fills.
+            self._call("train_records", parts=list_encoded_parts(pack_records(*buffer.get_records())))
+            record_count += buffer.record_count
+            del buffer  # Otherwise it stays in memory while the next one fills.
         return record_count
 
     def encode_checkpoint(self, max_size_ratio: int, earlier_delta_bytes: int) -> EncodedCheckpoint:

@@ -81,7 +81,7 @@ def compile_scoring_kernels(specification: TrainingSpecification, model: Model) 
     """Add, score and drop an untrained model, so that no compilation stalls a request or a confirmation."""
     weights = decode_weights(encode_weights(model.export_weights(model.create_state())))
     ensemble = create_ensemble(specification, model).replace_voters({0: weights})
-    ensemble.compute_scores(create_probe_input(specification.ensemble.feature_count))
+    ensemble.compute_scores(create_probe_input(specification.ensemble))
     ensemble.replace_voters({0: weights}).replace_voters({0: None})
 
 

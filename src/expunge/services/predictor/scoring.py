@@ -7,6 +7,7 @@ import math
 import time
 from typing import Any
 
+from expunge.config import EnsembleConfig
 from expunge.errors import ExpungeError
 from expunge.models.ensemble import ServedEnsemble
 from expunge.models.validation import create_probe_input
@@ -43,9 +44,9 @@ class Scorer:
     only makes the estimate less exact.
     """
 
-    def __init__(self, feature_count: int) -> None:
+    def __init__(self, ensemble: EnsembleConfig) -> None:
         self.call_seconds = self._input_seconds = self._byte_seconds = 0.0
-        self._probe_input = create_probe_input(feature_count)
+        self._probe_input = create_probe_input(ensemble)
         self._calibrated_voter_count = 0
 
     def is_calibrated(self, ensemble: ServedEnsemble) -> bool:

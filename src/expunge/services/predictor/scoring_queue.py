@@ -98,7 +98,7 @@ class ScoringQueue:
         self._metrics = metrics
         self._refusals = refusals
         self._tasks = tasks
-        self._scorer = Scorer(config.ensemble.feature_count)
+        self._scorer = Scorer(config.ensemble)
         # One thread for each queue. The default executor is left to the loading of versions.
         self._executor = ThreadPoolExecutor(2, "scoring")
         self._uncalibrated_groups: list[RequestGroup] = []
