@@ -10,6 +10,7 @@ from benchmarks.harness.checks import select_answered
 from benchmarks.harness.gateway import ErasureTrace, list_state_times
 from benchmarks.harness.load import summarize_requests, summarize_seconds
 from benchmarks.harness.machine_usage import FIGURES, summarize_usage
+from benchmarks.harness.stages import summarize_stages
 from benchmarks.harness.wave import WARM_UP_SECONDS, WaveHistory, find_write_time
 from expunge.formats import ERASURE_STATES
 
@@ -83,6 +84,7 @@ def summarize_wave(history: WaveHistory) -> dict[str, Any]:
         "ingest_requests": summarize_seconds(history.ingest_seconds),
         "ingest_to_vote": summarize_ingest_to_vote(history),
         "machines": {period: summarize_usage(*scrapes) for period, scrapes in history.scrapes.items()},
+        "stages": {period: summarize_stages(*scrapes) for period, scrapes in history.scrapes.items()},
     }
     if history.day_ended_at:
         summary["ordinary_day_ingest_to_vote"] = summarize_ingest_to_vote(history, history.day_ended_at)

@@ -24,10 +24,14 @@ def read_log_entries(cluster, message: str) -> list[dict]:
     return [entry for entry in entries if message in entry["message"]]
 
 
-def read_metrics(cluster) -> dict[str, float]:
+def read_samples(cluster) -> list:
     description = cluster.read_description()
     text = send_request(description.gateway_urls[0], "GET", "/metrics", description.monitor_token).body.decode()
-    return {item.name: item.value for family in text_string_to_metric_families(text) for item in family.samples}
+    return [item for family in text_string_to_metric_families(text) for item in family.samples]
+
+
+def read_metrics(cluster) -> dict[str, float]:
+    return {item.name: item.value for item in read_samples(cluster)}
 
 
 def get_readiness(url: str) -> int:
@@ -77,6 +81,8 @@ def test_erasures_and_leader_changes_are_logged_and_counted_without_any_text_or_
         assert metrics["expunge_erasure_acknowledgment_seconds_count"] == 3
         assert metrics["expunge_erasure_acknowledgment_seconds_sum"] > 0
         assert metrics["expunge_erasure_deadline_misses_total"] == 0
+        stage_counts = [item for item in read_samples(cluster) if item.name == "expunge_erasure_stage_seconds_count"]
+        assert [item.value for item in stage_counts if item.labels["kind"] == "individual"] == [3] * 12
         wait_until(lambda: client.predict([MARKER]) and client.get_status().predictions_per_second > 0)
         wait_until(lambda: client.get_status().predictions_per_second == 0)
         client.audit_shard(0)

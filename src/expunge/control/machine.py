@@ -136,6 +136,7 @@ class ControlMachine:
 
     def start_iteration(self, now: float, unix_time: float) -> None:
         self.now, self.unix_time = now, unix_time
+        self.erasures.stages.now = now
 
     # Events
 
@@ -172,6 +173,8 @@ class ControlMachine:
     def advance_serving(self, now: float) -> None:
         self.activation.advance_versions(self.grantors.find_due_version(now), now)
         self.grantors.raise_min_version(self.activation.active_version, now)
+        self.erasures.stages.now = now
+        self.erasures.trace_active_version(self.activation.active_version)
 
     def handle_request(self, request: protocol.Request[Any]) -> Any:
         """Apply `request` and return its reply. For a poll, `answer_poll` gives the reply."""
@@ -394,10 +397,11 @@ class ControlMachine:
 
     def handle_commit(self, commit_number: int, now: float) -> None:
         """The state equals that of commit `commit_number`, which landed before `now`."""
+        self.erasures.stages.now = now
+        is_watermark_needed = self.erasures.handle_commit(commit_number)
         self._record_serving_state(commit_number, now)
         header = self.header
         self.archive.record_commit(header.ledger_head.sequence, self.versions.header.version, header.change_number, now)
-        is_watermark_needed = self.erasures.handle_commit(commit_number)
         if not self.adopter.is_adopting and self.purge.start_round(now):
             self.purge.stage_view(commit_number, self._create_sweep_view())
             self.purge.release_view(self.commit_watermark)

@@ -20,6 +20,7 @@ from msgspec.structs import replace
 from expunge.catalog import DEFAULT_ENSEMBLE_ID, Routes, get_ensemble_id
 from expunge.control.erasure.ages import AgeTracker
 from expunge.control.erasure.archive_progress import ArchiveProgress
+from expunge.control.erasure.stages import StageTracer
 from expunge.control.erasure.stored_erasures import StoredErasure
 from expunge.control.erasure.wave import WaveCounters
 from expunge.control.scheduler import get_countdown_seconds
@@ -55,6 +56,7 @@ class Enforcement:
     last_sequence: int
     countdown_end_time: float
     commit_number: int | None = None
+    is_active: bool = False
 
 
 class ErasureTracker:
@@ -113,6 +115,7 @@ class ErasureTracker:
         # When an erasure was last acknowledged after its deadline. It is durable, so that a new leader reports it too.
         self.last_deadline_miss_at = next(load_values(stored, LAST_DEADLINE_MISS_KEY, float), None)
         self.wave = WaveCounters()
+        self.stages = StageTracer(now)
         # A restore removes records, and counts them, before any train job. These are the indexes of its results.
         self._restored_indexes: dict[tuple[str, int], int] = {}
         self.apply_catalog()
@@ -293,6 +296,8 @@ class ErasureTracker:
                 self.wave.count_retrained_shards(erasure, 1)
             if not erasure.untrained_count:
                 self._await_activation(erasure)
+                if shard.attempt is not None and shard.attempt.result is not None:
+                    self.stages.record_last_job(erasure, shard.attempt)
         if is_wave_job and shard.attempt is not None and shard.attempt.result is not None:
             self.wave.count_job(shard, shard.attempt)
         for erasure in _pop_erasures(shard.unclean, shard.record.clean_sequence):
@@ -345,6 +350,7 @@ class ErasureTracker:
                 for item in self._newly_enforced
             )
             self._enforcements.append(Enforcement(self._newly_enforced, version, last_sequence, countdown_end_time))
+            self.stages.end_acknowledgment_stage(self._newly_enforced, "enforcement")
             self._newly_enforced = []
         if self._newly_trained:
             self._activations.append((version, self._newly_trained))
@@ -358,6 +364,7 @@ class ErasureTracker:
         while self._activations and self._activations[0][0] <= served_version:
             for erasure in self._activations.popleft()[1]:
                 erasure.awaits_activation = False
+                self.stages.record_serving(erasure)
                 self._advance_erasure(erasure, unix_time)
 
     def handle_commit(self, commit_number: int) -> bool:
@@ -365,7 +372,16 @@ class ErasureTracker:
         if not self._enforcements or self._enforcements[-1].commit_number is not None:
             return False
         self._enforcements[-1].commit_number = commit_number
+        self.stages.end_acknowledgment_stage(self._enforcements[-1].erasures, "commit")
         return True
+
+    def trace_active_version(self, active_version: int) -> None:
+        for enforcement in self._enforcements:
+            if enforcement.version > active_version or enforcement.commit_number is None:
+                return
+            if not enforcement.is_active:
+                enforcement.is_active = True
+                self.stages.end_acknowledgment_stage(enforcement.erasures, "load")
 
     def get_awaited_version(self) -> int:
         """Return the highest version that the grantors must enforce before an acknowledgment, or 0."""
@@ -384,6 +400,7 @@ class ErasureTracker:
             # I4: the number of the enforcing commit is in the ledger.
             if enforcement.commit_number is None or enforcement.commit_number > commit_watermark:
                 break
+            self.stages.end_acknowledgment_stage(enforcement.erasures, "leases")
             self._unarchived_enforcements.append(self._enforcements.popleft())
         remaining_count = MAX_ERASURES_PER_ITERATION
         while self._unarchived_enforcements and remaining_count > 0:
@@ -397,6 +414,7 @@ class ErasureTracker:
             remaining_count -= len(erasures)
             if not enforcement.erasures:
                 self._unarchived_enforcements.popleft()
+            self.stages.end_acknowledgment_stage(erasures, "archive")
             for erasure in erasures:
                 self._add_pending_time(erasure, "acknowledged_at", unix_time)
                 self._advance_erasure(erasure, unix_time)
@@ -453,6 +471,7 @@ class ErasureTracker:
                 acknowledged_at = changes.pop("acknowledged_at")
                 late_acknowledged_at = changes.pop("late_acknowledged_at", None)
                 self._update_status(erasure, acknowledged_at=acknowledged_at, late_acknowledged_at=late_acknowledged_at)
+                self.stages.end_acknowledgment_stage([erasure], "report")
                 if is_late:
                     self.last_deadline_miss_at = unix_time
                     self._write_batch.save(LAST_DEADLINE_MISS_KEY, unix_time)

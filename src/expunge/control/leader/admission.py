@@ -51,6 +51,7 @@ class _Submission:
     lookup: _Lookup
     # By erasure id. The ledger never gets them.
     routes: dict[str, Routes]
+    arrived_at: float
 
 
 @dataclass(slots=True)
@@ -120,7 +121,8 @@ class ErasureAdmission:
             for erasure in request.erasures
         ]
         routes = {item.id: item.routes for item in request.erasures if item.routes}
-        self._queue.append(_Submission(caller, erasures, tombstone_count, self._start_lookup(erasures), routes))
+        lookup = self._start_lookup(erasures)
+        self._queue.append(_Submission(caller, erasures, tombstone_count, lookup, routes, unix_time))
         self._queued_tombstone_count += tombstone_count
         self._has_new_submission = self._are_erasures_individual()
 
@@ -166,10 +168,20 @@ class ErasureAdmission:
             routes = dict(item for submission in group.submissions for item in submission.routes.items())
             self._machine.admit_entry(group.entry, group.entry_head, routes)
             self.admitted_count += len(group.entry.erasures)
-            group.tracked_erasures |= self._find_unfinished(group.entry.erasures)
+            new_erasures = self._find_unfinished(group.entry.erasures)
+            group.tracked_erasures |= new_erasures
+            self._start_traces(group, new_erasures)
         group.statuses |= {key: erasure.record.status for key, erasure in group.tracked_erasures.items()}
         group.is_ready_for_iteration, group.is_committing = False, True
         return True
+
+    def _start_traces(self, group: _Group, new_erasures: dict[str, Erasure]) -> None:
+        machine = self._machine
+        for submission in group.submissions:
+            arrival_time = machine.now - max(0, machine.unix_time - submission.arrived_at)
+            for item in submission.erasures:
+                if erasure := new_erasures.pop(item.id, None):
+                    machine.erasures.stages.start_trace(erasure, arrival_time)
 
     def handle_commit(self, commit_number: int) -> None:
         self._commit_number = commit_number

@@ -61,6 +61,7 @@ class Dispatcher:
         # A rewrite that is ready goes before its shard's next train job, so its queue is first.
         self._queues = {slot_kind: self._create_queue(slot_kind) for slot_kind in (SlotKind.REWRITE, SlotKind.TRAINING)}
         self.class_queues = {job_class: self._queues[JOB_SLOT_KINDS[job_class.kind]] for job_class in JOB_CLASSES}
+        self.started_job_counts = {job_class.name: 0 for job_class in JOB_CLASSES}
         self._unix_time = 0.0
         self._reconcile_time = -math.inf
         self._ingest_jobs_per_second: float = scheduler.INGEST_JOBS_PER_SECOND
@@ -262,6 +263,7 @@ class Dispatcher:
                 conditions.ingest_token_count -= 1
                 job = replace(job, should_announce_end=False)
             attempt = self._transitions.open_attempt(shard, job, conditions.now)
+            self.started_job_counts[job_class.name] += 1
         self._queue_shard(shard)
         return attempt
 

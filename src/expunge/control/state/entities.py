@@ -134,6 +134,9 @@ class Erasure(Struct, eq=False):
     # Its last model is committed, and no predictor has applied that version yet.
     awaits_activation: bool = False
     results: list[ShardResult] = msgspec.field(default_factory=list)
+    # When its current stage on each path started, or infinity if it is not traced (`control/erasure/stages.py`).
+    acknowledgment_stage_time: float = math.inf
+    retrain_stage_time: float = math.inf
 
     @property
     def sequence(self) -> int:

@@ -53,6 +53,8 @@ class ActivityMonitor:
             acknowledgment_counts=list(self._acknowledgment_counts),
             acknowledgment_seconds=self._acknowledgment_seconds,
             missed_deadline_count=self._missed_deadline_count,
+            stage_totals=machine.erasures.stages.list_totals(),
+            started_job_counts=dict(machine.dispatcher.started_job_counts),
         )
 
     def _count_missed_deadlines(self, statuses: list[ErasureStatus]) -> None:

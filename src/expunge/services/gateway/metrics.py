@@ -19,7 +19,13 @@ from prometheus_client import (
     disable_created_metrics,
     generate_latest,
 )
-from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, HistogramMetricFamily, Metric
+from prometheus_client.core import (
+    CounterMetricFamily,
+    GaugeMetricFamily,
+    HistogramMetricFamily,
+    Metric,
+    SummaryMetricFamily,
+)
 from prometheus_client.registry import Collector
 from starlette.requests import Request
 from starlette.responses import Response
@@ -175,3 +181,15 @@ def _collect_activity(activity: ClusterActivity) -> Iterator[Metric]:
         "Erasures that the current leader acknowledged after their deadline.",
         activity.missed_deadline_count,
     )
+    stages = SummaryMetricFamily(
+        "expunge_erasure_stage_seconds",
+        "Time of the erasures in each stage of their acknowledgment and retraining, under the current leader.",
+        labels=["kind", "stage"],
+    )
+    for total in activity.stage_totals:
+        stages.add_metric([total.kind, total.stage], total.count, total.seconds)
+    yield stages
+    jobs = CounterMetricFamily("expunge_started_jobs", "Jobs that the current leader has started.", labels=["class"])
+    for name, count in activity.started_job_counts.items():
+        jobs.add_metric([name], count)
+    yield jobs
