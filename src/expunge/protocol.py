@@ -677,8 +677,17 @@ ACKNOWLEDGMENT_BOUNDS_SECONDS = (
 )
 
 
+class StageTotal(Message, frozen=True):
+    """The erasures of one kind that have passed one stage, and their time in it (`control/erasure/stages.py`)."""
+
+    kind: str
+    stage: str
+    count: int
+    seconds: float
+
+
 class ClusterActivity(Message, frozen=True):
-    """At most a second old. The last three fields count from the start of the leader's term."""
+    """At most a second old. The fields from `acknowledgment_counts` on count from the start of the leader's term."""
 
     voter_count: int
     vote_floor: int
@@ -690,6 +699,9 @@ class ClusterActivity(Message, frozen=True):
     acknowledgment_counts: list[int]
     acknowledgment_seconds: float
     missed_deadline_count: int
+    stage_totals: list[StageTotal] = field(default_factory=list)
+    # By the name of a job class, the jobs that have started.
+    started_job_counts: dict[str, int] = field(default_factory=dict)
 
 
 class GetActivity(Request[ClusterActivity], frozen=True):
