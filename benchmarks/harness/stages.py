@@ -1,4 +1,4 @@
-"""The mean time of each stage of an erasure over a period, and the jobs that started in it, from a gateway's metrics."""
+"""The mean time of each stage of an erasure over a period, and its started jobs, from a gateway's metrics."""
 
 from typing import Any
 
