@@ -182,7 +182,6 @@ before the split into subpackages.
 ## Open bugs
 
 - [Behind nginx, an ingest without two stores reports a timeout of the gateways](bugs/nginx-ingest-hides-store-loss.md)
-- [A paused original serves for one lease after its replacement has erased a user](bugs/identity-paused-original-serves.md)
 - [Predictions stop if grantors restart while no leader can commit](bugs/serving-restarted-grantors.md)
 - [A slow prediction request gets 503 under frequent erasures](bugs/serving-slow-request-fails-under-erasures.md)
 - [Without a leader, a restarted predictor waits if the metadata store lacks the active version](bugs/serving-store-lacks-active-version.md)
@@ -200,6 +199,8 @@ No program can decide these cases. Each entry has the argument.
 
 ## Fixed bugs
 
+- [A paused original serves for one lease after its replacement has erased a user](bugs/identity-paused-original-serves.md)
+- [An original ignores a claim that it cannot read](bugs/identity-unreadable-claim.md)
 - [The SDK runs a slow batch on three predictors](bugs/sdk-slow-batch-runs-three-times.md)
 - [Behind nginx, an ingest can get 502 while a node is down and no controller leads](bugs/nginx-ingest-gets-502-without-leader.md)
 - [The health is `down` during a first import, and the status omits untrained records and the ids of a wave](bugs/status-first-import-is-down.md)

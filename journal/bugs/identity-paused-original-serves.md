@@ -3,7 +3,7 @@
 If all machines of a cluster are paused while it is replaced, they answer predictions for about 6 s after they resume, with
 models that were trained on users whom the replacement has erased. That breaks P2.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -23,21 +23,23 @@ The manual had this as a limit. It is none: the grantor can see the gap in its c
 
 ## Fix
 
-None yet. A design, which has not been simulated:
+Grantors and controllers read `LEASE_CLOCK` every 0.25 s, and take a gap above 0.5 s for a pause (`services/pauses.py`). From then on a lease
+**counts from the start of the pause**, until a check that began after it has ended:
 
-1. A grantor or a controller that finds a gap of more than `CHECK_INTERVAL_SECONDS` in `LEASE_CLOCK` takes itself for paused. A replacement
-   waits longer than that, so a shorter gap hides none.
-2. A paused grantor grants nothing until it has the reply to a poll that it sent after the gap.
-3. A paused controller answers no poll until a listing of the claims, which it started after the gap, has ended.
-4. Both waits have a timeout of a few seconds, since neither an outage of the archive nor the lack of a leader may stop predictions.
-   The cluster is then cut off from the archive, which is the stated limit.
+- A controller's check is a listing of the claims, which it starts at once. Until then its updates carry `unchecked_seconds`.
+- A grantor's check is a poll whose reply has none. After a long pause the poll is linearizable, so that the leader does not hold it.
+- Both give up after 3 s, since neither an outage of the archive nor the lack of a leader may stop predictions. The cluster is then cut off from the archive, which is the stated limit.
 
-It costs one listing before the first prediction after a pause. The simulation counts a paused cluster as cut off, and must stop doing so.
+The first design was wrong in two ways. It took only a gap above `CHECK_INTERVAL_SECONDS` (5 s) for a pause. But a pause of 4.9 s that begins just before the next listing
+ends 7.9 s after the claim, and a lease from then outlasts the replacement's wait of 10.5 s. The simulation finds that as the planted bug "short pause ignored". The design also refused every
+grant, which with a threshold of 0.5 s would have turned each stall of a busy machine into refusals. A shortened lease costs nothing unless the pause was as long as a lease.
 
 ## Cost
 
-Destroy or stop a paused original instead of resuming it.
+One listing and one commit before the first prediction after a long pause, or after a forward step of the wall clock by a lease or more. If the archive or the leader is down too, predictions resume 3 s later.
 
 ## Tests
 
-- `tests/services/test_grantor.py::test_grantor_grants_nothing_directly_after_a_pause_in_which_a_replacement_may_have_started`
+- `tests/services/test_grantor.py::test_grantor_grants_nothing_directly_after_a_pause_in_which_a_replacement_may_have_started`, which failed before the fix
+- `tests/system/test_replacements_and_copies.py::test_paused_original_answers_nothing_after_its_replacement`
+- `tests/simulation/test_replacements.py`: 100 seeds with the real detector and monitor under a model of the grantor, and four planted bugs

@@ -48,7 +48,7 @@ stayed healthy through a failover and a restart in five of five runs. In two of 
 A late write of several entries can still end above the replacement's head, and gives `archive_forked` until the replacement has as many. That was not run. Preferring the
 later epoch whatever the sequence would cover it, but would also hide the acknowledged erasures of an original of a release before 0.8.0, which no claim stops.
 
-**Bug, open.** After it resumes, the original [serves for about 6 s](../bugs/identity-paused-original-serves.md).
+**Bug, since fixed.** After it resumes, the original [serves for about 6 s](../bugs/identity-paused-original-serves.md).
 
 ## A backup under other id rules
 

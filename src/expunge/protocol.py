@@ -279,6 +279,8 @@ class GrantorUpdate(Message, frozen=True):
     max_lease_seconds: float
     # The value of `CLUSTER_ID_KEY`.
     cluster_id: bytes = b""
+    # The time since the start of a pause of the controller, if it has not checked for a replacement since.
+    unchecked_seconds: float = 0
 
 
 class PollGrantor(Request[GrantorUpdate], frozen=True):

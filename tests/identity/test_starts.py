@@ -8,6 +8,7 @@ import pytest
 from expunge.cluster.identity import inherit_id_rules
 from expunge.errors import ClusterReplacedError, IdentityConflictError, InvalidInputError, UnavailableError
 from expunge.services.controller.incarnation import ReplacementMonitor, claim_archives
+from expunge.services.pauses import PauseDetector
 from expunge.storage.archive.search import find_archives
 from tests.support import identities
 from tests.support.disks import read_files
@@ -129,20 +130,26 @@ async def test_running_cluster_is_replaced_by_one_with_the_same_addresses(create
     assert await snapshot.start_cluster() == {"original"}
 
 
-async def test_replacement_is_remembered_without_the_archive(create_settings, tmp_path, monkeypatch):
+@pytest.mark.parametrize(("is_readable", "expected_location"), [(True, "x:8700"), (False, "an unknown location")])
+async def test_replacement_is_remembered_without_the_archive(
+    create_settings, tmp_path, monkeypatch, is_readable, expected_location
+):
     original = await start_with_erasure(create_settings("abc"))
     await Disks(create_settings("xyz")).restore_backup(original, "replace")
-    errors = []
+    (claim_path,) = tmp_path.glob("archive/**/claims/000002_*")
+    claim_data, errors, pauses = claim_path.read_bytes(), [], PauseDetector()
+    claim_path.write_bytes(claim_data if is_readable else b"")
 
-    async def stop_checks(seconds):
-        raise TimeoutError
+    async def stop_checks():
+        raise InterruptedError
 
-    with monkeypatch.context() as patch, pytest.raises(TimeoutError):
-        patch.setattr("asyncio.sleep", stop_checks)
-        await ReplacementMonitor(original.client, lambda: False).run_checks(errors.append)
-    assert "incarnation 2 at x:8700" in str(errors[0])
+    monkeypatch.setattr(pauses.has_resumed, "wait", stop_checks)
+    with pytest.raises(InterruptedError):
+        await ReplacementMonitor(original.client, lambda: False, pauses).run_checks(errors.append)
+    assert f"incarnation 2 at {expected_location}" in str(errors[0])
+    claim_path.write_bytes(claim_data)
     (tmp_path / "archive").rename(tmp_path / "unmounted")
-    restarted_monitor = ReplacementMonitor(original.client, lambda: True)
+    restarted_monitor = ReplacementMonitor(original.client, lambda: True, PauseDetector())
     with pytest.raises(ClusterReplacedError):
         await restarted_monitor.check_replacement()
     (tmp_path / "unmounted").rename(tmp_path / "archive")

@@ -5,6 +5,7 @@ import contextlib
 import time
 
 import pytest
+from msgspec.structs import replace
 
 from expunge.config import NodeConfig, Quorum
 from expunge.control.quorum.grantor import LeaseReply, RenewLease
@@ -36,9 +37,10 @@ class FakeLeader:
         self._replies[-1].set_exception(error)
         await wait_until_async(lambda: len(self.polls) > poll_count)
 
-    async def send_update(self, version, countdown_seconds=float("inf"), generation=1):
+    async def send_update(self, version, countdown_seconds=float("inf"), generation=1, poll_index=-1, **fields):
         await wait_until_async(lambda: self._replies)
-        self._replies[-1].set_result(GrantorUpdate(version, generation, NAMES, version, version, countdown_seconds, 0))
+        update = GrantorUpdate(version, generation, NAMES, version, version, countdown_seconds, 0)
+        self._replies[poll_index].set_result(replace(update, **fields))
         await wait_until_async(lambda: self.polls[-1].report.commit_number == version)
 
 
@@ -77,12 +79,20 @@ async def test_pause_that_stopped_the_monotonic_clock_counts_against_the_countdo
         assert (await service.renew_lease(REQUEST)).granted_seconds == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/identity-paused-original-serves.md")
 async def test_grantor_grants_nothing_directly_after_a_pause_in_which_a_replacement_may_have_started(monkeypatch):
     async with run_grantor(lease_seconds=5) as (service, leader):
         await leader.send_update(1)
         monkeypatch.setattr(LEASE_CLOCK, "_read_wall_clock", lambda: time.time() + 1200)
         assert (await service.renew_lease(REQUEST)).granted_seconds == 0
+        # The reply to a poll from before the pause proves nothing, and neither does that of a paused controller.
+        await wait_until_async(lambda: leader.polls[-1].is_linearizable)
+        await leader.send_update(2, min_version=1, poll_index=-2)
+        await wait_until_async(lambda: leader.polls[-1].report.commit_number == 2)
+        assert (await service.renew_lease(REQUEST)).granted_seconds == 0
+        await leader.send_update(3, min_version=1, unchecked_seconds=1200)
+        assert (await service.renew_lease(REQUEST)).granted_seconds == 0
+        await leader.send_update(4, min_version=1)
+        assert (await service.renew_lease(REQUEST)).granted_seconds == 5
 
 
 async def test_grants_end_if_the_controllers_have_found_a_fork_and_not_if_they_cannot_read_the_archive():

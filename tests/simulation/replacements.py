@@ -22,6 +22,7 @@ from expunge.errors import ClusterReplacedError, ConflictError, IdentityConflict
 from expunge.formats import ErasureDetails, ErasureStatus, LedgerHead
 from expunge.services.controller.archive_client import ArchiveSession
 from expunge.services.controller.incarnation import ReplacementMonitor, claim_archives
+from expunge.services.pauses import READ_INTERVAL_SECONDS, PauseDetector
 from tests.simulation.checker import ViolationError
 from tests.support.identities import Disks, create_settings
 
@@ -151,12 +152,17 @@ class SimulatedCluster:
         await client.open_claimed_archive()
         self.incarnation, self.start_time, self.lease_end_time = client.incarnation, get_time(), float("inf")
 
-    async def _lead(self, disks):
+    def _start_monitor(self, client):
         def stop_grants(error):
             self.lease_end_time = min(self.lease_end_time, get_time() + MAX_REFUSAL_SECONDS + self._lease_seconds)
 
-        monitor = ReplacementMonitor(disks.client, lambda: False)
+        # This clock shows no gap. `PausedCluster` has one that does.
+        monitor = ReplacementMonitor(client, lambda: False, PauseDetector(lambda: 0))
         self._run.tasks.append(asyncio.create_task(monitor.run_checks(stop_grants)))
+        return monitor
+
+    async def _lead(self, disks):
+        monitor = self._start_monitor(disks.client)
         session = ArchiveSession(disks.client)
         # A leader that is idle makes no call, so only the periodic check ends its leases.
         max_pause_seconds = self._run.random.choice([0.5, 5, 40])
@@ -174,8 +180,64 @@ class SimulatedCluster:
             await asyncio.sleep(self._run.random.uniform(0, max_pause_seconds))
 
 
+class PausedCluster(SimulatedCluster):
+    """It reaches the archive, but all its processes are paused for any length of time."""
+
+    def __init__(self, run, hosts, mode):
+        super().__init__(run, hosts, mode)
+        self.is_cut_off = False
+        self._grantor_stall_end_time = 0
+        self._is_refused = False
+
+    async def _sleep(self, seconds, is_grantor):
+        await asyncio.sleep(seconds)
+        while (end_time := self._grantor_stall_end_time if is_grantor else self._stall_end_time) > get_time():
+            await asyncio.sleep(end_time - get_time() + 1e-6)
+
+    async def delay_call(self):
+        await self._sleep(self._run.random.uniform(0, MAX_CALL_SECONDS / 4), is_grantor=False)
+
+    def _start_monitor(self, client):
+        self.lease_end_time = get_time()
+        self._controller_pauses, self._grantor_pauses = PauseDetector(get_time), PauseDetector(get_time)
+        self._monitor = ReplacementMonitor(client, lambda: False, self._controller_pauses)
+        coroutines = self._pause_repeatedly(), self._follow_clock(), self._grant_leases(), self._poll_controller()
+        self._run.tasks += map(asyncio.create_task, (*coroutines, self._monitor.run_checks(lambda error: None)))
+        return self._monitor
+
+    async def _pause_repeatedly(self):
+        generator = self._run.random
+        while get_time() < FAULT_SECONDS:
+            await self._sleep(generator.uniform(0, generator.choice([0.5, 10])), is_grantor=False)
+            end_time = get_time() + generator.uniform(0, generator.choice([1, 6, 40]))
+            self._stall_end_time = self._grantor_stall_end_time = end_time
+            # The machines do not resume at the same instant.
+            self._stall_end_time += generator.choice([0, generator.uniform(0, 0.4)])
+
+    async def _follow_clock(self):
+        while not self._is_refused:
+            await self._sleep(READ_INTERVAL_SECONDS, is_grantor=False)
+            self._controller_pauses.read_time()
+
+    async def _grant_leases(self):
+        while not self._is_refused:
+            if (seconds := self._lease_seconds - self._grantor_pauses.get_unchecked_seconds()) > 0:
+                self.lease_end_time = max(self.lease_end_time, get_time() + seconds)
+            await self._sleep(READ_INTERVAL_SECONDS, is_grantor=True)
+
+    async def _poll_controller(self):
+        while not self._is_refused:
+            start_time = self._grantor_pauses.read_time()
+            await self._sleep(self._run.random.uniform(0, MAX_REFUSAL_SECONDS / 2), is_grantor=False)
+            is_refused, unchecked_seconds = self._monitor.replacement, self._controller_pauses.get_unchecked_seconds()
+            await self._sleep(self._run.random.uniform(0, MAX_REFUSAL_SECONDS / 2), is_grantor=True)
+            self._is_refused = is_refused
+            self._grantor_pauses.record_check(start_time, unchecked_seconds)
+
+
 class ReplacementRun:
-    def __init__(self, seed):
+    def __init__(self, seed, original_class=SimulatedCluster):
+        self._original_class = original_class
         self.random = random.Random(seed)
         self.files, self.acknowledgments, self.clusters, self.tasks = {}, [], [], []
         self.backup, self.has_backup = None, asyncio.Event()
@@ -194,7 +256,7 @@ class ReplacementRun:
         self._check_history()
 
     def _add_cluster(self, hosts, mode, delay_seconds):
-        self.clusters.append(SimulatedCluster(self, hosts, mode))
+        self.clusters.append((self._original_class if mode == "found" else SimulatedCluster)(self, hosts, mode))
         self.tasks.append(asyncio.create_task(self.clusters[-1].run_cluster(delay_seconds)))
 
     async def _run_clusters(self):

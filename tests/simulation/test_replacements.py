@@ -4,11 +4,12 @@ import secrets
 
 import pytest
 
+from expunge.services import pauses
 from expunge.services.controller import incarnation
 from expunge.services.controller.archive_client import ArchiveSession
 from expunge.storage.archive import claims, records
 from tests.simulation.checker import ViolationError
-from tests.simulation.replacements import ReplacementRun
+from tests.simulation.replacements import PausedCluster, ReplacementRun
 
 SEED_COUNT = 100
 
@@ -26,8 +27,8 @@ PLANTED_BUGS = {
 }
 
 
-def run_seed(seed, monkeypatch):
-    run = ReplacementRun(seed)
+def run_seed(seed, monkeypatch, *arguments):
+    run = ReplacementRun(seed, *arguments)
     monkeypatch.setattr(records, "_open_shared_files", run.open_files)
     monkeypatch.setattr(secrets, "token_hex", lambda count: run.random.randbytes(count).hex())
     run.run_scenario()
@@ -49,3 +50,34 @@ def test_planted_bug_is_found(monkeypatch, owner, name, value, expected_violatio
     with pytest.raises(ViolationError, match=expected_violation):
         for seed in range(SEED_COUNT):
             run_seed(seed, monkeypatch)
+
+
+def test_paused_original_serves_no_erased_user(monkeypatch):
+    for seed in range(SEED_COUNT):
+        print(f"{seed=}")
+        run_seed(seed, monkeypatch, PausedCluster)
+
+
+record_check = pauses.PauseDetector.record_check
+PLANTED_PAUSE_BUGS = {
+    "no detection": (pauses, "MAX_GAP_SECONDS", 1000),
+    "short pause ignored": (pauses, "MAX_GAP_SECONDS", 5),
+    "paused controller trusted": (
+        pauses.PauseDetector,
+        "record_check",
+        lambda self, start_time, seconds=0: record_check(self, start_time),
+    ),
+    "earlier check trusted": (
+        pauses.PauseDetector,
+        "record_check",
+        lambda self, start_time, seconds=0: record_check(self, self.read_time(), seconds),
+    ),
+}
+
+
+@pytest.mark.parametrize("bug", PLANTED_PAUSE_BUGS.values(), ids=PLANTED_PAUSE_BUGS)
+def test_planted_bug_of_a_pause_is_found(monkeypatch, bug):
+    monkeypatch.setattr(*bug)
+    with pytest.raises(ViolationError, match="stale prediction"):
+        for seed in range(SEED_COUNT):
+            run_seed(seed, monkeypatch, PausedCluster)

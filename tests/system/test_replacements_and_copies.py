@@ -1,6 +1,7 @@
 """`restore --replace`, `restore --copy` and `up --moved`, beside the original, on real processes."""
 
 import shutil
+import signal
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -105,6 +106,27 @@ def test_replacement_fences_its_running_original(create_cluster, tmp_path):
     with original.create_client() as client:
         declare_disks_destroyed(client)
     check_erased_users(original, ["u0", "u1"], version)
+
+
+def test_paused_original_answers_nothing_after_its_replacement(create_cluster, tmp_path):
+    original = create_cluster("original")
+    original.start()
+    ingest_records(original)
+    run_backup(original, tmp_path / "backup")
+    assert get_prediction_status(original) == 200
+    original.signal_processes(signal.SIGSTOP)
+    try:
+        restore_backup(original, create_cluster("replacement"), "--replace").check_returncode()
+    finally:
+        original.signal_processes(signal.SIGCONT)
+    statuses = set()
+
+    def has_seen_replacement():
+        statuses.add(get_prediction_status(original))
+        return list_problem_codes(original) == ["cluster_replaced"]
+
+    wait_until(has_seen_replacement)
+    assert statuses | {get_prediction_status(original)} == {503}
 
 
 def test_replacement_has_what_its_original_acknowledged_in_the_bucket(create_cluster, mock_s3, tmp_path):

@@ -147,14 +147,21 @@ class Grantor:
         """Call this if the clock may have stood still. For the expiry of the grants, a slow clock is safe."""
         self._countdown_end_time -= paused_seconds
 
+    def require_current_leader(self) -> None:
+        """Make the next poll linearizable, so that the leader does not hold it."""
+        self._needs_current_leader = True
+
     def suspend_grants(self) -> None:
         """Grant nothing until the next update. Call this if a controller finds that erasures may have been undone."""
         self._countdown_end_time = -math.inf
 
     # Predictors
 
-    def renew_lease(self, request: RenewLease, now: float) -> LeaseReply:
-        """Raises UnavailableError if this grantor cannot take part in the round."""
+    def renew_lease(self, request: RenewLease, now: float, unchecked_seconds: float = 0) -> LeaseReply:
+        """Raises UnavailableError if this grantor cannot take part in the round.
+
+        The lease counts from `unchecked_seconds` ago, since when the cluster may have been replaced unnoticed.
+        """
         if (update := self.update) is None:
             raise UnavailableError(f"the grantor of {self._node_name} has not reached a leader since its start")
         grant = self._grants.get(request.predictor_id)
@@ -166,7 +173,8 @@ class Grantor:
                 f" {request.confirmed_version=}"
             )
         self.max_version = max(self.max_version, request.proposed_version)
-        granted_seconds = self.compute_granted_seconds(request, now)
+        max_seconds = max(0, self._lease_seconds - unchecked_seconds)
+        granted_seconds = min(self.compute_granted_seconds(request, now), max_seconds)
         if granted_seconds:
             if grant is None:
                 grant = self._grants[request.predictor_id] = _Grant(request.confirmed_version, now)

@@ -9,11 +9,14 @@ from msgspec import msgpack
 from expunge.errors import ClusterReplacedError, IdentityConflictError, UnavailableError
 from expunge.identity.claims import Claim, is_replaced, plan_start
 from expunge.services.controller.archive_client import ArchiveClient
+from expunge.services.pauses import PauseDetector
 from expunge.storage.archive.claims import CHECK_PAUSE_SECONDS, create_replaced_error, take_over
 from expunge.storage.archive.ledger_archive import LedgerArchive
 from expunge.storage.archive.location import create_claim, describe_other_location
 from expunge.storage.archive.search import ArchiveSearch, check_default_id, find_archive
 from expunge.storage.ledger.protocol import create_item
+
+RETRY_DELAY_SECONDS = 0.2
 
 
 async def claim_archives(client: ArchiveClient, search: ArchiveSearch, is_at_rest: bool) -> bool:
@@ -57,8 +60,9 @@ async def claim_archives(client: ArchiveClient, search: ArchiveSearch, is_at_res
 class ReplacementMonitor:
     """Runs in every controller, because the grantors grant leases without a leader too."""
 
-    def __init__(self, client: ArchiveClient, is_at_rest: Callable[[], bool]) -> None:
+    def __init__(self, client: ArchiveClient, is_at_rest: Callable[[], bool], pauses: PauseDetector) -> None:
         self._client = client
+        self._pauses = pauses
         self._is_at_rest = is_at_rest
         self._key = f"replaced/{client.settings.cluster_id}"
         self._archive: LedgerArchive | None = None
@@ -81,14 +85,20 @@ class ReplacementMonitor:
         """Run until cancelled."""
         is_stored = False
         while True:
+            start_time = self._pauses.read_time()
+            self._pauses.has_resumed.clear()
             with contextlib.suppress(UnavailableError):
                 if replacement := self.replacement or await self._find_replacement():
                     on_replaced(create_replaced_error(replacement))
+                self._pauses.record_check(start_time)
                 if self.replacement and not is_stored:
                     item = create_item(self._key, self.replacement.incarnation.number, msgpack.encode(self.replacement))
                     await self._client.ledger.merge_items([item])
                     is_stored = True
-            await asyncio.sleep(CHECK_PAUSE_SECONDS)
+            # The first requests after a pause may fail on connections that have been closed meanwhile.
+            delay_seconds = RETRY_DELAY_SECONDS if self._pauses.get_unchecked_seconds() else CHECK_PAUSE_SECONDS
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(self._pauses.has_resumed.wait(), delay_seconds)
 
     async def _find_replacement(self) -> Claim | None:
         client, is_at_rest = self._client, self._is_at_rest()
@@ -97,9 +107,15 @@ class ReplacementMonitor:
             self._is_incarnation_final = not is_at_rest and client.incarnation.number > 0
         local = create_claim(client.settings, client.incarnation)
         self._archive = self._archive or await find_archive(client.settings, client.configured_record)
-        stored = await self._archive.claims.find_replacement(local.incarnation) if self._archive else None
+        if self._archive is None:
+            return None
+        if self._is_incarnation_final:
+            self.replacement = await self._archive.claims.find_replacement(local.incarnation)
+            return self.replacement
+        # At rest, this node may have an outdated quorum, and so an outdated location. The verdict is not stored.
+        stored = await self._archive.claims.read_highest_claim()
         if stored is None or not is_replaced(local, stored, is_at_rest=is_at_rest):
             return None
-        if not is_at_rest:  # At rest, this node may have an outdated quorum, and so an outdated location.
+        if not is_at_rest:
             self.replacement = stored
         return stored

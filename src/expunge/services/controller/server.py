@@ -17,6 +17,7 @@ from expunge import formats, protocol
 from expunge.config import ProcessSettings
 from expunge.control.leader.term import MAX_COMMIT_SECONDS
 from expunge.errors import ClusterReplacedError, ExpungeError, NotLeaderError, RolledBackError, UnavailableError
+from expunge.services.clock import follow_hardware_clock
 from expunge.services.controller.archive_client import RollbackSuspectedError
 from expunge.services.controller.archive_monitor import ArchiveVerifier, VerifyArchiveAccess
 from expunge.services.controller.archive_probe import ProbeArchiveWrite, probe_archive_write
@@ -34,6 +35,7 @@ from expunge.services.identity import (
     create_identity,
     describe_object_store,
 )
+from expunge.services.pauses import PauseDetector
 from expunge.services.store.concurrency import run_until_stopped
 from expunge.storage.archive.claims import create_replaced_error
 from expunge.storage.ledger.client import Ledger
@@ -78,7 +80,10 @@ class Controller:
         self._log: CommitLog | None = None
         self._leadership: Leadership | None = None
         self._guard = RollbackGuard(settings, pool, self._store, self._ledger)
-        self._replacements = ReplacementMonitor(self._guard.archive_client, lambda: self._guard.is_at_rest)
+        self._pauses = PauseDetector()
+        self._replacements = ReplacementMonitor(
+            self._guard.archive_client, lambda: self._guard.is_at_rest, self._pauses
+        )
         # Why this controller last refused to lead. Callers get it in place of NotLeaderError.
         self._refusal: RolledBackError | None = None
 
@@ -87,7 +92,11 @@ class Controller:
 
     async def answer_grantor(self, request: protocol.PollGrantor) -> protocol.GrantorUpdate:
         update: protocol.GrantorUpdate = await self.handle_request(request)
-        return msgspec.structs.replace(update, cluster_id=self._cluster_id)
+        # The check may have ended since the leader computed the reply.
+        if self._replacements.replacement:
+            raise create_replaced_error(self._replacements.replacement)
+        unchecked_seconds = self._pauses.get_unchecked_seconds()
+        return msgspec.structs.replace(update, cluster_id=self._cluster_id, unchecked_seconds=unchecked_seconds)
 
     async def answer_store(self, request: protocol.PollSweep) -> protocol.SweepView:
         view: protocol.SweepView = await self.handle_request(request)
@@ -148,7 +157,10 @@ class Controller:
             if self._leadership is not None:
                 self._leadership.step_down(error)
 
-        await self._replacements.run_checks(refuse_requests)
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(follow_hardware_clock())
+            tasks.create_task(self._pauses.follow_clock())
+            await self._replacements.run_checks(refuse_requests)
 
     def _create_standby(self) -> Standby:
         tombstone_key = bytes.fromhex(self._settings.secrets.tombstone_key)

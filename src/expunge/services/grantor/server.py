@@ -15,6 +15,7 @@ from expunge.errors import ArchiveUnreadableError, ExpungeError, RolledBackError
 from expunge.protocol import GrantorReport, GrantorUpdate, PollGrantor, Request
 from expunge.services.clock import LEASE_CLOCK, follow_hardware_clock, read_clock
 from expunge.services.leader_client import LeaderCaller, LeaderClient
+from expunge.services.pauses import PauseDetector
 from expunge.services.store.concurrency import run_until_stopped
 from expunge.storage.quorum_view import QuorumView, open_quorum_view
 from expunge.transport.rpc import RpcPool, RpcServer
@@ -28,6 +29,7 @@ POLL_TIMEOUT_SECONDS = 10
 RELAY_DELAY_SECONDS = 1
 RELAY_INTERVAL_SECONDS = 0.25
 RELAY_TIMEOUT_SECONDS = 2
+URGENT_PAUSE_SHARE = 0.25
 
 
 class RelayGrantorPoll(Request[GrantorUpdate], frozen=True):
@@ -39,6 +41,7 @@ class RelayGrantorPoll(Request[GrantorUpdate], frozen=True):
 class GrantorService:
     def __init__(self, node_name: str, lease_seconds: float, leader: LeaderCaller) -> None:
         self._grantor = Grantor(node_name, lease_seconds, read_clock())
+        self._lease_seconds = lease_seconds
         self._leader = leader
         self._direct_update_time = -math.inf
         # The report of the newest poll, and the number of the task that sent it.
@@ -46,11 +49,12 @@ class GrantorService:
         self._poller_number = 0
         self._may_have_changed = asyncio.Event()
         self._skipped_seconds = LEASE_CLOCK.read_skipped_seconds()
+        self._pauses = PauseDetector()
 
     def renew_lease(self, request: RenewLease) -> asyncio.Future[LeaseReply]:
         self._count_pauses()
         reply: asyncio.Future[LeaseReply] = asyncio.get_running_loop().create_future()
-        reply.set_result(self._grantor.renew_lease(request, read_clock()))
+        reply.set_result(self._grantor.renew_lease(request, read_clock(), self._pauses.get_unchecked_seconds()))
         if request.confirmed_version > self._report.enforced_version < self._grantor.min_version:
             self._may_have_changed.set()
         return reply
@@ -65,6 +69,8 @@ class GrantorService:
         """Run until cancelled. A new report starts a new poll at once, because an acknowledgment waits for it."""
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(follow_hardware_clock())
+            tasks.create_task(self._pauses.follow_clock())
+            tasks.create_task(self._poll_after_pauses(tasks))
             tasks.create_task(self._poll_leader(self._poller_number))
             while True:
                 self._may_have_changed.clear()
@@ -77,9 +83,18 @@ class GrantorService:
                     async with asyncio.timeout(None if delay_seconds == math.inf else max(delay_seconds, 0.001)):
                         await self._may_have_changed.wait()
 
+    async def _poll_after_pauses(self, tasks: asyncio.TaskGroup) -> None:
+        while await self._pauses.has_resumed.wait():
+            self._pauses.has_resumed.clear()
+            self._poller_number += 1
+            tasks.create_task(self._poll_leader(self._poller_number))
+
     async def _poll_leader(self, poller_number: int) -> None:
         """A superseded poll is not cancelled, because only a call that stays unanswered detects a frozen leader."""
         while poller_number == self._poller_number:
+            # Only a lease that a pause has shortened noticeably is worth a commit.
+            if self._pauses.get_unchecked_seconds() > URGENT_PAUSE_SHARE * self._lease_seconds:
+                self._grantor.require_current_leader()
             sent_time = read_clock()
             poll = self._grantor.create_poll(sent_time)
             self._report = poll.report
@@ -120,8 +135,9 @@ class GrantorService:
         return await self._leader.call(request.poll, RELAY_TIMEOUT_SECONDS)
 
     async def _send_poll(self, poll: PollGrantor, sent_time: float, call: Awaitable[GrantorUpdate]) -> None:
-        skipped_seconds = self._count_pauses()
+        skipped_seconds, start_time = self._count_pauses(), self._pauses.read_time()
         update, previous = await call, self._grantor.update
+        self._pauses.record_check(start_time, update.unchecked_seconds)
         # On the monotonic clock, a poll that was sent before a pause is older than it seems.
         self._grantor.apply_update(poll, sent_time - (self._count_pauses() - skipped_seconds), update, read_clock())
         if self._grantor.update is update and (previous is None or previous.generation != update.generation):

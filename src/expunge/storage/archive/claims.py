@@ -18,7 +18,7 @@ import msgspec
 
 from expunge.control.quorum.grantor import compute_retention_seconds
 from expunge.errors import ClusterReplacedError, UnavailableError
-from expunge.identity.claims import Claim, Incarnation
+from expunge.identity.claims import Claim, Incarnation, Location
 from expunge.storage.archive.backends import ArchiveFiles
 
 logger = logging.getLogger(__name__)
@@ -62,10 +62,18 @@ class ClaimDirectory:
         await self.write_claim(claim)
         return True
 
+    async def read_highest_claim(self) -> Claim | None:
+        incarnations = await self.list_incarnations()
+        return await self._read_claim(incarnations[-1]) if incarnations else None
+
     async def find_replacement(self, incarnation: Incarnation) -> Claim | None:
-        """Return the highest claim, if it is above `incarnation`."""
-        highest = max(await self.list_incarnations(), default=incarnation)
-        return await self._read_claim(highest) if highest > incarnation else None
+        """Return the highest claim, if it is above `incarnation`. The name of an unreadable file fences too."""
+        if (highest := max(await self.list_incarnations(), default=incarnation)) <= incarnation:
+            return None
+        try:
+            return await self._read_claim(highest)
+        except UnavailableError:
+            return Claim("", highest, Location(()))
 
     async def _read_claim(self, incarnation: Incarnation) -> Claim:
         key = self._get_key(incarnation)
@@ -104,6 +112,6 @@ async def check_claims(directories: Sequence[ClaimDirectory], incarnation: Incar
 def create_replaced_error(replacement: Claim) -> ClusterReplacedError:
     return ClusterReplacedError(
         f"this cluster was replaced by incarnation {replacement.incarnation.number} at"
-        f" {replacement.location.describe_members()}, whose erasures it lacks. Delete its disks. To return to them"
-        " instead, and stop that cluster, run `expunge restore --from-disks --replace`"
+        f" {replacement.location.describe_members() or 'an unknown location'}, whose erasures it lacks. Delete its"
+        " disks. To return to them instead, and stop that cluster, run `expunge restore --from-disks --replace`"
     )

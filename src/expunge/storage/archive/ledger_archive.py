@@ -210,7 +210,7 @@ class LedgerArchive:
 
     async def read_claim(self) -> Claim | None:
         """Return the highest claim."""
-        return await self.claims.find_replacement(Incarnation())
+        return await self.claims.read_highest_claim()
 
     async def write_link(self) -> int:
         """Let the cluster id lead to this directory, and return the number of files written. See `OldArchive`."""

@@ -1,0 +1,55 @@
+"""Detects a pause of this process, during which a replacement of the cluster may have erased users.
+
+A replacement waits for the periodic check of the claims (`storage/archive/claims.py`), which a paused cluster does not
+make. A lease therefore counts from the start of the pause until a check that began after it has ended.
+"""
+
+import asyncio
+import math
+from collections.abc import Callable
+
+from expunge.services.clock import read_lease_clock
+
+# A longer gap between two readings of the clock is a pause. The wait of a replacement has room for a shorter one.
+MAX_GAP_SECONDS = 0.5
+READ_INTERVAL_SECONDS = 0.25
+# Neither an outage of the archive nor the lack of a leader may stop predictions for longer than this.
+CHECK_TIMEOUT_SECONDS = 3
+
+
+class PauseDetector:
+    def __init__(self, read_time: Callable[[], float] = read_lease_clock) -> None:
+        # Set at the end of each pause, for the task that starts the check.
+        self.has_resumed = asyncio.Event()
+        self._read_time = read_time
+        self._last_time = read_time()
+        # The start of the first pause that no check has followed, and the end of the last one.
+        self._pause_time, self._resume_time = math.inf, -math.inf
+
+    def read_time(self) -> float:
+        now = self._read_time()
+        if now > self._last_time + MAX_GAP_SECONDS:
+            self._pause_time, self._resume_time = min(self._pause_time, self._last_time + MAX_GAP_SECONDS), now
+            self.has_resumed.set()
+        elif now >= self._resume_time + CHECK_TIMEOUT_SECONDS:
+            self._pause_time = math.inf
+        self._last_time = now
+        return now
+
+    def get_unchecked_seconds(self) -> float:
+        """Return the time since the start of a pause that no check has followed, or 0."""
+        return max(0.0, self.read_time() - self._pause_time)
+
+    def record_check(self, start_time: float, unchecked_seconds: float = 0) -> None:
+        """Record a check that began at `start_time`. If another process made it, pass its `get_unchecked_seconds`."""
+        now = self.read_time()
+        if unchecked_seconds:
+            self._pause_time, self._resume_time = min(self._pause_time, start_time - unchecked_seconds), now
+        elif start_time >= self._resume_time:
+            self._pause_time = math.inf
+
+    async def follow_clock(self) -> None:
+        """Run until cancelled."""
+        while True:
+            await asyncio.sleep(READ_INTERVAL_SECONDS)
+            self.read_time()
