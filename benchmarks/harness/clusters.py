@@ -13,6 +13,7 @@ from pathlib import Path
 
 import pyarrow as pa
 
+from benchmarks.harness.drivers import DriverGroup
 from benchmarks.harness.output import print_progress
 from benchmarks.harness.profiles import Profile
 from expunge import Client
@@ -79,18 +80,23 @@ def copy_logs(cluster: TemporaryCluster, log_directory: str) -> None:
 
 
 @contextmanager
-def open_loaded_cluster(profile: Profile, tables: Iterable[pa.Table]) -> Iterator[tuple[Endpoints, ImportResult]]:
+def open_loaded_cluster(
+    profile: Profile, tables: Iterable[pa.Table], drivers: DriverGroup | None = None
+) -> Iterator[tuple[Endpoints, ImportResult]]:
     """Import `tables` into the attached cluster, or else into a temporary one."""
     if endpoints := read_attached_endpoints():
-        if profile.stage == "waves":
-            wait_until_settled(endpoints, profile.timeout_seconds)
-            yield endpoints, ImportResult(sum(table.num_rows for table in tables), 0, 0)
-            return
-        if not profile.allow_existing_records:
+        drivers = drivers or DriverGroup(profile)
+        if profile.stage != "waves" and not profile.allow_existing_records:
             with endpoints.create_client() as client:
                 check_cluster_is_empty(client)
-        yield endpoints, import_tables(endpoints, tables, profile.timeout_seconds)
+        drivers.gather_values("ready", bool)
+        started_at = time.monotonic()
+        record_count = import_share(profile, endpoints, drivers, tables) + sum(drivers.gather_values("imported", int))
+        result = finish_import(endpoints, record_count, started_at, profile.timeout_seconds)
+        yield endpoints, ImportResult(record_count, 0, 0) if profile.stage == "waves" else result
         return
+    if profile.driver_count > 1:
+        raise SystemExit(f"several drivers need EXPUNGE_GATEWAY_URLS and EXPUNGE_TOKEN: {profile.driver_count=}")
     cpus = sorted(os.sched_getaffinity(0))
     # The pace does not change the weights, so the first training runs without it.
     config_text = dataclasses.replace(profile, min_slice_seconds=0).format_config()
@@ -132,9 +138,29 @@ def wait_until_settled(endpoints: Endpoints, timeout_seconds: float, trainer_cou
 def import_tables(endpoints: Endpoints, tables: Iterable[pa.Table], timeout_seconds: float) -> ImportResult:
     """Stream `tables` into the cluster, and wait until they are in the vote."""
     started_at = time.monotonic()
+    return finish_import(endpoints, send_records(endpoints, tables), started_at, timeout_seconds)
+
+
+def import_share(profile: Profile, endpoints: Endpoints, drivers: DriverGroup, tables: Iterable[pa.Table]) -> int:
+    """Send `tables` once the first driver has checked the cluster, and return their record count."""
+    drivers.publish_value("ready", True)
+    drivers.wait_for_value("ready", bool)
+    if profile.stage == "waves":
+        record_count = sum(table.num_rows for table in tables)
+    else:
+        gateway_urls = endpoints.gateway_urls[drivers.index :: drivers.count] or endpoints.gateway_urls
+        record_count = send_records(dataclasses.replace(endpoints, gateway_urls=gateway_urls), tables)
+    drivers.publish_value("imported", record_count)
+    return record_count
+
+
+def send_records(endpoints: Endpoints, tables: Iterable[pa.Table]) -> int:
     max_pending = min(IMPORT_REQUESTS_PER_GATEWAY * len(endpoints.gateway_urls), 16)
     with endpoints.create_client() as client:
-        record_count = sum(result.accepted for result in send_tables(client, tables, IMPORT_REQUEST_BYTES, max_pending))
+        return sum(result.accepted for result in send_tables(client, tables, IMPORT_REQUEST_BYTES, max_pending))
+
+
+def finish_import(endpoints: Endpoints, record_count: int, started_at: float, timeout_seconds: float) -> ImportResult:
     durable_seconds = time.monotonic() - started_at
     wait_until_settled(endpoints, timeout_seconds)
     return ImportResult(record_count, round(durable_seconds, 2), round(time.monotonic() - started_at, 2))

@@ -8,6 +8,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from benchmarks.harness.profiles import Profile
+from expunge.data.kernels.parallel import map_in_threads
 from expunge.files.synthetic import SyntheticData
 
 MAX_INDIVIDUAL_ERASURES = 20_000
@@ -41,13 +42,15 @@ class Dataset:
         user_ids = map(str, ((indexes + 1) * profile.user_stride).tolist())
         self.individual_user_ids = (user_id for user_id in user_ids if user_id not in wave_user_ids)
 
-    def iterate_initial_records(self) -> Iterator[pa.Table]:
+    def iterate_initial_records(self, driver_index: int = 0, driver_count: int = 1) -> Iterator[pa.Table]:
+        """Yield the share of one driver."""
         if self._user_stride == 1:
-            yield from self.synthetic.iterate_chunks()
+            chunk_indexes = range(driver_index, self.synthetic.chunk_count, driver_count)
+            yield from map_in_threads(self.synthetic.generate_chunk, chunk_indexes)
             return
         user_ids = {*map(str, range(self._user_stride, self.synthetic.user_count + 1, self._user_stride))}
         table = self.synthetic.generate_users(user_ids.union(*self.waves.values()))
-        yield from (pa.Table.from_batches([batch]) for batch in table.to_batches(100_000))
+        yield from (pa.Table.from_batches([batch]) for batch in table.to_batches(100_000)[driver_index::driver_count])
 
     def create_live_body(self, record_count: int) -> bytes:
         """Return the body of the next live ingest request. The caller must send it until it is accepted."""

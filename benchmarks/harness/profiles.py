@@ -46,6 +46,10 @@ class Profile:
         "with an attached cluster, run one stage, so that it can be paced in between",
         choices=["all", "import", "waves"],
     )
+    driver_count: int = define_option(1, "machines that share the run; all but this one run wave_driver.py")
+    exchange: str = define_option(
+        "", "with several drivers, an empty shared directory, or a JSON file with the keys of [cluster.s3]"
+    )
     worker_slots: int = define_option(0, "scale up to this many worker slots from the metric")
     worker_start_seconds: float = define_option(60, "delay from the metric's request until a worker starts")
     worker_loss_seconds: float = define_option(0, "above 0, kill a third of the workers this long into the wave")
@@ -70,10 +74,10 @@ class Profile:
     )
     timeout_seconds: float = define_option(1200, "limit of the import's training, and of each wave through its purge")
 
-    rate: float = define_option(40_000, "predictions a second")
+    rate: float = define_option(40_000, "predictions a second, of all drivers together")
     messages_per_request: int = define_option(1, "messages in each prediction request")
     message_count: int = define_option(100_000, "distinct messages that the predictions draw from")
-    connections: int = define_option(1024, "connections of the load generator")
+    connections: int = define_option(1024, "connections of each load generator")
     load_threads: int = define_option(0, "threads of the load generator; 0: one for each 20,000 requests a second")
     version_token: bool = define_option(True, "send the version token")
     hedge_seconds: float = define_option(0, "above 0, retry on another predictor, and hedge after this silence")
@@ -82,6 +86,9 @@ class Profile:
     awaits_writes: bool = define_option(False, "keep the load on until the wave's models and checkpoints are on disk")
     min_recall_ratio: float = define_option(0.9, "lowest accepted recall, relative to the settled ensemble's")
     verify_each_wave: bool = define_option(True, "recompute scores and audit after each wave, not only the last")
+
+    def is_verified_after(self, shape: str) -> bool:
+        return self.verify_each_wave or shape == self.shapes[-1]
 
     def format_config(self) -> str:
         """Return the cluster's TOML configuration."""
@@ -132,12 +139,27 @@ PROFILES = {
     "small": Profile(),
     "many-shards": Profile(shards=1024, slots_per_node=4),
     # More slots hardly shorten a wave on 32 CPUs, and delay predictions (journal/decisions/release-comparison.md).
-    "medium": dataclasses.replace(_MEDIUM, slots_per_node=6),
+    "medium": dataclasses.replace(_MEDIUM, model="", slots_per_node=6),
     "full": _FULL,
     "production": _PRODUCTION,
     # Six machines, each with the records, the shards and the load that one of the 16 has.
     "production-6": dataclasses.replace(
         _PRODUCTION, scale=0.375, shards=384, nodes=6, rate=15_000, ingest_rate=1875, connections=1536
+    ),
+    # Six machines of 4 cores, which include the quorum, and 57 of 2.
+    "wide": dataclasses.replace(_PRODUCTION, nodes=63, driver_count=5, connections=1008, load_threads=3),
+    "large": dataclasses.replace(
+        _PRODUCTION,
+        scale=10 / 3,
+        shards=4096,
+        nodes=48,
+        wave_size=500_000,
+        rate=250_000,
+        ingest_rate=15_000,
+        individual_rate=3.5,
+        driver_count=12,
+        connections=2304,
+        load_threads=3,
     ),
     # Needs PyTorch, and examples/pytorch_model on PYTHONPATH.
     "neural": dataclasses.replace(

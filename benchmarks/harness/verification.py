@@ -9,14 +9,16 @@ from typing import TypeVar
 import msgspec
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
 
-from benchmarks.harness.dataset import Dataset, match_users
+from benchmarks.harness.dataset import Dataset
+from benchmarks.harness.drivers import DriverGroup
 from benchmarks.harness.gateway import GatewayClient
 from expunge.api import MAX_PREDICT_INPUTS, AuditResult
 from expunge.config import TrainingSpecification
+from expunge.data.kernels.parallel import map_in_threads
 from expunge.models.base import Weights, pack_texts
 from expunge.models.ensemble import create_ensemble
+from expunge.models.weights import decode_weights, encode_weights
 from expunge.training.audit import train_records
 
 SHARD_CONCURRENCY = 16
@@ -49,7 +51,9 @@ def compute_scores(specification: TrainingSpecification, voters: dict[int, Weigh
     return create_ensemble(specification).replace_voters(voters).compute_scores(pack_texts(texts))
 
 
-async def recompute_scores(gateway: GatewayClient, dataset: Dataset, is_from_export: bool) -> np.ndarray:
+async def recompute_scores(
+    gateway: GatewayClient, dataset: Dataset, drivers: DriverGroup, shape: str, is_from_export: bool
+) -> np.ndarray:
     """Train outside the cluster on the remaining records, and return the score of each of `dataset.messages`.
 
     With `is_from_export`, the records are the cluster's export less the erased users, one shard at a time. Otherwise
@@ -59,23 +63,41 @@ async def recompute_scores(gateway: GatewayClient, dataset: Dataset, is_from_exp
     if not is_from_export:
         voters = train_records(dataset.generate_remaining_records(), specification)
         return compute_scores(specification, voters, dataset.messages)
+    drivers.publish_value(f"{shape}-erased", sorted(map(int, dataset.erased_user_ids)))
+    await train_exported_shards(gateway, drivers, shape)
+
+    def read_weights(index: int) -> dict[int, Weights]:
+        shards = drivers.wait_for_value(f"{shape}-weights/{index}", dict[int, bytes], index % drivers.count)
+        return {shard_index: decode_weights(data) for shard_index, data in shards.items()}
+
+    shards = map_in_threads(read_weights, range(specification.ensemble.shard_count))
+    voters = {index: weights for shard in shards for index, weights in shard.items()}
+    return compute_scores(specification, voters, dataset.messages)
+
+
+async def train_exported_shards(gateway: GatewayClient, drivers: DriverGroup, shape: str) -> None:
+    """Publish the weights of this driver's share of the shards, trained without the erased users."""
+    erased_ids = np.array(await asyncio.to_thread(drivers.wait_for_value, f"{shape}-erased", list[int]), np.int64)
+    specification = await gateway.get("/v1/specification", TrainingSpecification)
 
     def select_remaining_records(data: bytes) -> pa.Table:
         table = pa.ipc.open_stream(data).read_all()
-        return table.filter(pc.invert(match_users(table, dataset.erased_user_ids)))
+        user_ids = table["user_id"].cast(pa.int64()).to_numpy()
+        return table.filter(erased_ids.take(np.searchsorted(erased_ids, user_ids), mode="clip") != user_ids)
 
-    async def train_shard(index: int) -> dict[int, Weights]:
+    async def train_shard(index: int) -> None:
         data = await gateway.request("GET", f"/v1/shards/{index}/records", timeout_seconds=SHARD_TIMEOUT_SECONDS)
         table = await asyncio.to_thread(select_remaining_records, data)
-        return await asyncio.get_running_loop().run_in_executor(executor, train_records, table, specification)
+        shards = await asyncio.get_running_loop().run_in_executor(executor, train_records, table, specification)
+        encoded_shards = {shard_index: encode_weights(weights) for shard_index, weights in shards.items()}
+        await asyncio.to_thread(drivers.publish_value, f"{shape}-weights/{index}", encoded_shards)
 
     # The built-in kernels release the GIL, and a plug-in may not.
     is_plug_in = ":" in specification.model.name
     context = multiprocessing.get_context("spawn")
+    shard_indexes = range(drivers.index, specification.ensemble.shard_count, drivers.count)
     with ProcessPoolExecutor(SHARD_CONCURRENCY, context) if is_plug_in else ThreadPoolExecutor() as executor:
-        shards = await map_concurrently(train_shard, range(specification.ensemble.shard_count), SHARD_CONCURRENCY)
-    voters = {index: weights for shard in shards for index, weights in shard.items()}
-    return compute_scores(specification, voters, dataset.messages)
+        await map_concurrently(train_shard, shard_indexes, SHARD_CONCURRENCY)
 
 
 async def audit_shards(gateway: GatewayClient, shard_count: int) -> list[AuditResult]:
@@ -83,7 +105,7 @@ async def audit_shards(gateway: GatewayClient, shard_count: int) -> list[AuditRe
         reply = await gateway.request("POST", f"/v1/shards/{index}/audit", timeout_seconds=SHARD_TIMEOUT_SECONDS)
         return msgspec.json.decode(reply, type=AuditResult)
 
-    return await map_concurrently(audit_shard, range(shard_count), 4 * SHARD_CONCURRENCY)
+    return await map_concurrently(audit_shard, range(shard_count), max(4 * SHARD_CONCURRENCY, shard_count // 16))
 
 
 def check_audit(results: Sequence[AuditResult]) -> list[str]:

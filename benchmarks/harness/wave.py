@@ -82,7 +82,7 @@ def create_prediction_load(
     profile: Profile, predictor_urls: list[str], token: str, messages: list[str], max_seconds: float
 ) -> LoadGenerator:
     options = LoadOptions(
-        rate=profile.rate,
+        rate=profile.rate / profile.driver_count,
         max_seconds=max_seconds,
         seed=profile.seed,
         thread_count=profile.load_threads,

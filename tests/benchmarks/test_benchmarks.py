@@ -4,6 +4,7 @@ import json
 import os
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -63,10 +64,19 @@ def test_attached_cluster_with_tls_reports_the_usage_of_each_machine(tmp_path: P
             "EXPUNGE_CA_FILE": str(cluster.ca_file),
         }
         # 200 messages fill more than one TLS record.
-        arguments = ["--shapes", "uniform", "--day-seconds", "2", "--messages-per-request", "200", "--rate", "20"]
+        arguments = ["--shapes", "uniform", "--day-seconds", "2", "--messages-per-request", "200", "--rate", "40"]
         arguments += ["--min-recall-ratio", "0", "--quiet-seconds", "2"]
-        _, result = run_benchmark("wave_recovery.py", *arguments, variables=variables)
+        (tmp_path / "exchange").mkdir()
+        # Two chunks, one for each driver.
+        arguments += ["--driver-count", "2", "--exchange", str(tmp_path / "exchange"), "--scale", "0.00034"]
+        with ThreadPoolExecutor() as executor:
+            driver = executor.submit(run_script, "wave_driver.py", *arguments, "--driver-index=1", variables=variables)
+            _, result = run_benchmark("wave_recovery.py", *arguments, variables=variables)
+    assert driver.result().returncode == 0, driver.result().stderr
     assert result["violations"] == []
+    assert result["import"]["record_count"] == 102_000
+    (other_predictions,) = result["waves"]["uniform"]["predictions"]["other_drivers"]
+    assert other_predictions["count"] > 0
     for period in ("ordinary_day", "wave_until_purged"):
         for name in ("sent_mb_per_second", "cores"):
             values = result["waves"]["uniform"]["machines"][period][name]["nodes"].values()
