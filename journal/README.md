@@ -181,6 +181,7 @@ before the split into subpackages.
 
 ## Open bugs
 
+- [A paused original's late write of several entries stops its replacement's next start](bugs/identity-late-entries-fork-the-archive.md)
 - [Behind nginx, an ingest without two stores reports a timeout of the gateways](bugs/nginx-ingest-hides-store-loss.md)
 - [Predictions stop if grantors restart while no leader can commit](bugs/serving-restarted-grantors.md)
 - [A slow prediction request gets 503 under frequent erasures](bugs/serving-slow-request-fails-under-erasures.md)

@@ -54,3 +54,24 @@ The error used to advise dropping those rows, which for a verdict are all positi
 The flags of history tables (`_fivetran_active`, `is_current`, `dbt_valid_to`) are markers too. `is_active` is not, because it usually describes the account.
 
 These names are a safeguard and no promise. No reader can see [a deletion that only a table's log has](../bugs/import-copied-delta-file.md), or [one rounded id](../bugs/ingest-accepts-few-rounded-ids.md). The manual states both limits.
+
+## Whether the tests fail without the fixes
+
+Most tests of this entry, of [the scan](damaged-id-scan.md) and of [correction dates](correction-dates.md) were written with their fixes. A model that wrote neither removed one part of a fix at a time, in a copy of
+8225ec9d, and ran that part's test files. They passed before the mutations.
+
+| Bug | Mutations | Caught by |
+|---|---|---|
+| A failed or partial search for damaged ids | A failure is a success (twice), a failure or an unfinished scan needs no search, only common spellings, an old epoch's result or stored scan, a skipped full shard, another layout's shard indexes | `test_damaged_id_check.py`, `test_unfinished_id_search.py`. **Three survived.** |
+| A lost `+` | No search for the other sign, no record of signs at ingest, signs trusted after a recovery, `check-ids` without signs | `test_damaged_id_check.py`, `test_signed_ids.py`, `test_declared_id_types.py` |
+| Id types and the pattern | `phone` without its sign, `email` unchecked, and no pattern for records, columns, erasures or `import` | `test_declared_ids.py`, `test_import_records.py` |
+| A guessed apostrophe | No refusal | `test_export_round_trip.py` |
+| Ten-digit dates | Read as Unix times, and decided by one value | `test_compact_dates.py` |
+| A second header | Each of seven signs, and no refusal of the whole file | `test_joined_files.py`, `test_second_header_rows.py` |
+| Text dumps | Backslashes or quotes accepted, escapes not decoded | `test_text_dumps.py` |
+| History tables | No `_fivetran_active`, no `dbt_valid_to` | `test_deleted_rows.py` |
+| Long ids in several files | Judged file by file | `test_whole_input_checks.py` |
+| An undated correction | No check (twice), an unset date accepted, and two wider exemptions of exports | `test_correction_dates.py`, `test_retention_dates.py` |
+
+The three survivors would each have let an erasure succeed beside records under a damaged id: an unreadable metadata store, a recovery that keeps the stored scans, and a promotion after the scan. The code was right.
+`test_damaged_id_check.py` now has a case for each, which fails under its mutation. The copied Delta file and the single rounded id are stated limits, and have no fix to remove.

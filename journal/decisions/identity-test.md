@@ -45,7 +45,7 @@ Of two files with the last sequence, the archive took the one with the lower dig
 replacement's, because a restore starts an epoch (`test_late_entry_of_a_replaced_leader_does_not_displace_the_head`). With the fix, the replacement
 stayed healthy through a failover and a restart in five of five runs. In two of them the late entry had the lower digest.
 
-A late write of several entries can still end above the replacement's head, and gives `archive_forked` until the replacement has as many. That was not run. Preferring the
+A late write of several entries can still end above the replacement's head, and gives `archive_forked` until the replacement has as many. [A later test](../bugs/identity-late-entries-fork-the-archive.md) ran that. Preferring the
 later epoch whatever the sequence would cover it, but would also hide the acknowledged erasures of an original of a release before 0.8.0, which no claim stops.
 
 **Bug, since fixed.** After it resumes, the original [serves for about 6 s](../bugs/identity-paused-original-serves.md).
@@ -63,6 +63,11 @@ earlier reproduction waited for `purged` after emptying a disk, and so never rea
 
 `test_backup_is_refused_after_its_cluster_was_founded_again_with_other_values` in `tests/identity/test_restores.py` covers the refusal, so no test was added.
 The message could be clearer: it calls the archive unreadable, and names `--skip-archive-check`, although the archive is intact.
+
+## A claim that the original cannot read
+
+`restore --replace` as root writes a claim of mode 0600. To test that, the original ran without root's file capabilities, and the claim got another owner. At 8225ec9d the original
+listed the higher claim, failed to read it, and took that for an outage of the archive. It still answered predictions 30 s after the replacement had acknowledged an erasure, which breaks P2. Its health had only `archive_lagging`.
 
 ## Not tried
 

@@ -78,8 +78,8 @@ host was busy: the CPUs waited 31 to 262 s in a run, against 2 to 24 s in the se
 The simulation's tests passed with their seeds, as did 1,500 further seeds. Of 1,200 further seeds with several ensembles, two failed at 3ad08c14, outside the scheduler:
 
 - 1000168: a new leader adds `ensembles` to an acknowledged status, and writes it to the ledger at the rank of the earlier copy. The checker sees only the earlier one.
-- 1000254: a leader that was frozen issues an ingest attempt's id again, and raises `IndexError` for a batch with the routes of another catalog. It is
-  presumably deposed, and could not have committed.
+- 1000254: a leader that was frozen issues an ingest attempt's id again, and raises `IndexError` for a batch with the routes of another catalog. A replay
+  confirmed that it was deposed: it had commit 12, and the metadata store 43. An id is replied only after its commit, so no gateway gets the repeated one. The cost is the crash of a deposed controller.
 
 ## Cost
 

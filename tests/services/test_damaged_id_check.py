@@ -7,6 +7,7 @@ from unittest.mock import AsyncMock
 import msgspec
 import pyarrow as pa
 import pytest
+from msgspec.structs import replace
 
 from expunge.catalog import create_default_catalog
 from expunge.config import Config, EnsembleConfig
@@ -44,11 +45,12 @@ class FakeCluster:
         await search.scan.record_signs(pa.chunked_array([user_ids], pa.large_string()), self.epoch)
         self.user_ids += user_ids
 
-    async def start_epoch(self):
-        """A recovery on a new metadata store."""
+    async def start_epoch(self, keeps_metadata=False):
+        """A recovery, by default on a new metadata store."""
         self.epoch += 1
         store, header = SqliteMetadataStore(self.path), VersionHeader(self.epoch << EPOCH_SHIFT, [])
-        await store.compare_and_write({}, {VERSION_KEY: msgspec.msgpack.encode(header)}, [("id-scan/", "id-scan0")])
+        deleted_ranges = [] if keeps_metadata else [("id-scan/", "id-scan0")]
+        await store.compare_and_write({}, {VERSION_KEY: msgspec.msgpack.encode(header)}, deleted_ranges)
         await store.close()
 
     async def _check_readable(self):
@@ -128,7 +130,8 @@ async def test_signs_are_known_again_after_a_recovery(create_cluster):
     assert await list_spellings(search, SIGNED_ID) == [UNSIGNED_ID]
 
 
-async def test_older_cluster_is_scanned_once_in_each_epoch(create_cluster):
+@pytest.mark.parametrize("keeps_metadata", [False, True])
+async def test_older_cluster_is_scanned_once_in_each_epoch(create_cluster, keeps_metadata):
     cluster = create_cluster("string", has_checked_ids=False, user_ids=["7", "7.0", "b'7'", "8"])
     assert await list_spellings(cluster.start_gateway(), "8") == []
     search = cluster.start_gateway()
@@ -137,8 +140,27 @@ async def test_older_cluster_is_scanned_once_in_each_epoch(create_cluster):
     assert await list_spellings(search, "7") == ["7.0", "b'7'"]
     cluster.user_ids = ["8.0"]
     assert await list_spellings(search, "7") == []
-    await cluster.start_epoch()
+    await cluster.start_epoch(keeps_metadata)
     assert await list_spellings(search, "8") == ["8.0"]
+
+
+async def test_damaged_id_is_found_after_the_promotion_of_another_layout(create_cluster):
+    user_ids = list(map(str, range(8)))
+    cluster = create_cluster("string", has_checked_ids=False, user_ids=[f"{user_id}.0" for user_id in user_ids])
+    search = cluster.start_gateway()
+    await search.scan.wait_for_result(cluster.epoch)
+    cluster.config = Config(replace(cluster.config.ensemble, shard_count=7))
+    fetch_ensemble = search._context.fetch_ensemble
+    specification = cluster.config.get_specification()
+    fetch_ensemble.return_value = replace(fetch_ensemble.return_value, id=1, specification=specification)
+    for user_id in user_ids:
+        assert await list_spellings(search, user_id) == [f"{user_id}.0"]
+
+
+async def test_search_is_needed_while_the_signs_are_unreadable(create_cluster):
+    search = create_cluster(has_checked_ids=True).start_gateway()
+    search.scan.read_signs = AsyncMock(side_effect=UnavailableError("the metadata store does not answer"))
+    assert await search.needs_search([SIGNED_ID])
 
 
 async def test_shard_with_too_many_damaged_ids_is_still_searched(create_cluster, monkeypatch):

@@ -7,6 +7,7 @@ import pytest
 
 from expunge.errors import InvariantError, UnavailableError
 from expunge.formats import EPOCH_SHIFT, ErasureDetails, ErasureStatus, LedgerEntry, LedgerErasure, LedgerHead
+from expunge.identity.claims import Claim, Incarnation, Location
 from expunge.storage.archive import ledger_archive
 from expunge.storage.archive.backends import open_archive_files
 from expunge.storage.archive.ledger_archive import LedgerArchive
@@ -114,6 +115,17 @@ async def test_late_entry_of_a_replaced_leader_does_not_displace_the_head(files,
     await replaced_archive.append_entries(late_items, 3)
     assert (await reopen_archive(files)).head == archive.head
     assert late_items[0] in await read_chain(files)  # A restore still merges it.
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/identity-late-entries-fork-the-archive.md")
+async def test_late_entries_of_a_replaced_leader_do_not_displace_a_lower_head(files):
+    replaced_archive = await write_archive(files, create_chain(1))
+    archive = await reopen_archive(files)
+    await archive.claims.write_claim(Claim("primary", Incarnation(2, "token"), Location(("127.0.0.1:8700",))))
+    items, late_items = create_chain(1, "first", archive.head), create_chain(3, "late", archive.head)
+    await archive.append_entries(items, 1 << EPOCH_SHIFT)
+    await replaced_archive.append_entries(late_items, 3)
+    assert (await reopen_archive(files)).head == archive.head
 
 
 async def test_new_generation_replaces_the_chain_only_when_it_is_complete(files):
