@@ -8,7 +8,7 @@ from collections.abc import AsyncIterator, Iterable
 from contextlib import ExitStack, asynccontextmanager
 from pathlib import Path
 
-from expunge.data.objects.batches import decode_shard_range, has_revision_format
+from expunge.data.objects.batches import decode_shard_range, read_batch_version
 from expunge.data.objects.object_kinds import PARTIAL_COPY_GROUP
 from expunge.formats import EPOCH_SHIFT
 from expunge.storage.objects.interface import compute_digest
@@ -145,5 +145,5 @@ def _list_complete_tokens(cluster: Cluster, path: Path) -> Iterable[str]:
         text
         for data in ranges
         if compute_digest(data) in index
-        for text in decode_shard_range(data, ensemble, has_revision_format(index))["text"].to_pylist()
+        for text in decode_shard_range(data, ensemble, read_batch_version(index))["text"].to_pylist()
     ]

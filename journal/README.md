@@ -121,6 +121,7 @@ before the split into subpackages.
 
 - [The subword model and `count_weighted`](decisions/subword-model.md)
 - [Version 2 of `subword`](decisions/subword-version-2.md)
+- [Named labels: how they are stored, and what old records mean](decisions/named-labels.md)
 - [Features and learning rates of the built-in models](decisions/model-defaults.md)
 - [The training kernel](decisions/model-kernels.md)
 - [Numba's cache and code from other files](decisions/kernel-cache.md)

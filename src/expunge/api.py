@@ -44,13 +44,21 @@ class StatusErrorBody(ErrorBody, frozen=True):
     problems: list[Problem]
 
 
+class LabelOutput(Struct, frozen=True):
+    scores: list[float]
+    labels: list[int]
+
+
 class Prediction(Struct, frozen=True):
     version: int
+    # With `label_names`, these two are the output of `default_label_name`, or else empty.
     scores: list[float]
     labels: list[int]
     voting_shards: int
     total_shards: int
     ensemble: str = DEFAULT_ENSEMBLE_NAME
+    # By each of the ensemble's `label_names`.
+    outputs: dict[str, LabelOutput] = {}
 
 
 class IngestResult(Struct, frozen=True, omit_defaults=True):
@@ -75,6 +83,10 @@ class IngestRules(Struct, frozen=True):
     user_id_pattern: str | None
     # If true, a date before 1970-01-02 is refused.
     has_retention: bool
+    # What any ensemble reads. `default_label_name` is one of the names if an ensemble reads `label`.
+    label_names: tuple[str, ...] = ()
+    default_label_name: str | None = None
+    extra_feature_count: int = 0
 
 
 class ErasureBody(Struct, frozen=True, forbid_unknown_fields=True):

@@ -35,8 +35,9 @@ PROTOCOL_VERSION = 8
 CONTROL_STATE_FORMAT = Format(7)
 
 # Objects, which any node may read.
-BATCH_FORMAT = Format(2)
-SEGMENT_FORMAT = Format(1)
+# Batch version 3 and segment version 2 have named labels, and are written only for records that need them.
+BATCH_FORMAT = Format(3)
+SEGMENT_FORMAT = Format(2)
 # Version 3 has checksums of segments and of checkpoint blocks.
 MANIFEST_FORMAT = Format(3)
 

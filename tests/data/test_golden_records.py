@@ -6,7 +6,7 @@ import pytest
 from blake3 import blake3
 
 from expunge.config import EnsembleConfig, ModelConfig, TrainingSpecification
-from expunge.data.objects.batches import decode_shard_range, encode_batch, has_revision_format
+from expunge.data.objects.batches import decode_shard_range, encode_batch, read_batch_version
 from expunge.data.objects.segments import SegmentReader, encode_segment, get_segment_schema
 from expunge.data.records.placement import compute_record_hashes
 from expunge.data.records.schema import get_revisions, validate_records
@@ -47,7 +47,7 @@ def test_single_label_records_keep_their_bits(model_name, feature_count, has_rev
     ensemble = EnsembleConfig(shard_count=1, seed=7, feature_count=feature_count)
     table = create_records(ensemble, has_revisions)
     batch = encode_batch(table, {0: ensemble}, KEY, TombstoneIndex(KEY), 0)
-    records = decode_shard_range(batch.data[batch.index_size :], ensemble, has_revision_format(batch.data))
+    records = decode_shard_range(batch.data[batch.index_size :], ensemble, read_batch_version(batch.data))
     columns = [*records.columns[:7], pa.array(np.ones(len(records), np.int64)), pa.array(get_revisions(records))]
     segment, user_filter = encode_segment(pa.Table.from_arrays(columns, schema=get_segment_schema(ensemble)))
     assert SegmentReader(segment).read_table(table.column_names).equals(table)

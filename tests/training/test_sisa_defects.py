@@ -105,7 +105,7 @@ def test_erased_records_are_removed_before_the_model_cuts_mini_batches(shard) ->
     segments = map(shard.objects.get, shard.read_manifest().list_segments())
     state = model.create_state()
     for table in (decode_segment(data, ["user_id", "text", "label"]) for data in segments):
-        train_table(model, state, table.filter(np.asarray(table["user_id"]) != "s0-u3"))
+        train_table(model, state, table.filter(np.asarray(table["user_id"]) != "s0-u3"), ONE_SHARD.ensemble)
 
     class RecordingModel(type(model)):
         def train_slice(self, state, inputs, labels) -> None:

@@ -100,7 +100,7 @@ def train_unsharded_models(
     runs = [(model, model.create_state()) for model in map(load_model, specifications)]
     for part in _iterate_slice_parts(tables, specification.ensemble):
         for model, state in runs:
-            train_table(model, state, part)
+            train_table(model, state, part, specification.ensemble)
     return [
         create_ensemble(unsharded).replace_voters({0: model.export_weights(state)})
         for unsharded, (model, state) in zip(specifications, runs, strict=True)

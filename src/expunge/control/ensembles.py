@@ -88,6 +88,10 @@ class EnsembleManager:
                 raise ConflictError(f"ensemble {request.name} exists with another specification")
             return
         self.history.check_revision(request.revision, request.name)
+        for item in catalog.ensembles if request.specification.ensemble.extra_feature_count else ():
+            count = item.specification.ensemble.extra_feature_count
+            if count not in (0, request.specification.ensemble.extra_feature_count):
+                raise InvalidInputError(f"[ensemble] extra_feature_count must be 0 or {count}, as in {item.name}")
         if len(catalog.ensembles) >= MAX_ENSEMBLE_COUNT:
             raise ConflictError(f"a cluster has at most {MAX_ENSEMBLE_COUNT} ensembles: delete one first")
         self.history.record_change(request.name)

@@ -14,6 +14,7 @@ from expunge.data.objects.record_order import RecordKeys
 from expunge.data.objects.revisions import LOCAL_KEY, collect_markers, create_superseded_mask, remove_superseded_records
 from expunge.data.objects.segments import SegmentReader
 from expunge.data.objects.shard_manifest import ShardManifest
+from expunge.data.records.extra_fields import concatenate_tables, select_columns
 from expunge.data.records.placement import (
     compute_record_hashes,
     compute_shard_indexes,
@@ -24,7 +25,7 @@ from expunge.data.records.placement import (
 )
 from expunge.data.records.schema import get_input_field, get_record_schema
 from expunge.formats import ModelReference
-from expunge.models.arrow_inputs import get_inputs
+from expunge.models.arrow_inputs import get_training_records
 from expunge.models.base import Weights
 from expunge.models.registry import load_model
 from expunge.models.weights import compute_weights_digest, decode_weights, read_environment
@@ -33,11 +34,11 @@ from expunge.training.context import JobContext
 from expunge.training.manifests import read_manifest
 from expunge.training.objects import read_objects
 from expunge.training.shard_records import RecordRange, ShardReader
-from expunge.training.slice_training import SlicePart, get_labels, group_slices, split_slices, train_table
+from expunge.training.slice_training import SlicePart, group_slices, split_slices, train_table
 
 
 def _get_training_columns(table: pa.Table, ensemble: EnsembleConfig) -> pa.Table:
-    return table.select([get_input_field(ensemble), "label"])
+    return select_columns(table, [get_input_field(ensemble), "label"])
 
 
 def train_records(table: pa.Table, specification: TrainingSpecification) -> dict[int, Weights]:
@@ -51,7 +52,7 @@ def train_records(table: pa.Table, specification: TrainingSpecification) -> dict
     for shard_index, shard_rows in group_rows(compute_shard_indexes(table["user_id"], ensemble)):
         state = model.create_state()
         for _, rows in split_into_slices(slice_indexes[shard_rows], record_hashes.take(shard_rows, axis=0)):
-            train_table(model, state, training_table.take(shard_rows[rows]))
+            train_table(model, state, training_table.take(shard_rows[rows]), ensemble)
         weights[shard_index] = model.export_weights(state)
     return weights
 
@@ -121,10 +122,10 @@ def _select_training_records(
     columns = [*get_record_schema(ensemble).names, "batch_number", "revision"]
     tables = [segment.read_table(columns) for segment in record_range.segments]
     if record_range.batch_records is not None:
-        tables.append(record_range.batch_records.select([*columns, "slice_index"]))
+        tables.append(select_columns(record_range.batch_records, [*columns, "slice_index"]))
     if not tables:
         return []
-    table = pa.concat_tables(tables).combine_chunks()
+    table = concatenate_tables(tables).combine_chunks()
     keys = RecordKeys(compute_slice_indexes(table, ensemble).astype(np.int64), compute_record_hashes(table, ensemble))
     is_selected = ~context.audit_tombstones.create_erased_mask(table, key, served.erasure_sequence)
     is_selected &= compute_shard_indexes(table["user_id"], ensemble) == get_local_index(
@@ -142,4 +143,4 @@ def _select_training_records(
         rows = np.flatnonzero(is_selected)
         rows = rows[keys.take_rows(rows).order_distinct_rows()]
         table, keys, skipped_rows = table.take(rows), keys.take_rows(rows), rows[:0]
-    return split_slices(get_inputs(table), get_labels(table), *keys.list_slices(), skipped_rows)
+    return split_slices(*get_training_records(table, ensemble), *keys.list_slices(), skipped_rows)

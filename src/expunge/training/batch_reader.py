@@ -12,14 +12,17 @@ import pyarrow as pa
 from expunge.config import EnsembleConfig
 from expunge.data.objects.batches import (
     MARKER_RANGE_INDEX,
+    PLAIN_VERSION,
+    REVISION_VERSION,
     decode_shard_range,
     find_shard_range,
     get_batch_schema,
-    has_revision_format,
+    read_batch_version,
 )
 from expunge.data.objects.revisions import decode_markers
 from expunge.data.objects.segments import get_segment_schema
-from expunge.data.records.schema import add_revision_column, get_revisions
+from expunge.data.records.extra_fields import append_extra_columns
+from expunge.data.records.schema import concatenate_records, get_revisions
 from expunge.formats import Batch, ByteRange
 from expunge.training.objects import ObjectAccess, read_ranges
 
@@ -59,7 +62,7 @@ class BatchIndexCache:
 class _BatchPart(NamedTuple):
     batch: Batch
     shard_range: ByteRange
-    has_revisions: bool
+    format_version: int
 
 
 def read_batch_markers(batches: Sequence[Batch], objects: ObjectAccess, cache: BatchIndexCache) -> list[np.ndarray]:
@@ -67,7 +70,8 @@ def read_batch_markers(batches: Sequence[Batch], objects: ObjectAccess, cache: B
     ranges = [
         (batch.object.reference, marker_range)
         for batch, index in zip(batches, cache.read_indexes(batches, objects), strict=True)
-        if has_revision_format(index) and (marker_range := find_shard_range(index, MARKER_RANGE_INDEX))
+        if read_batch_version(index) == REVISION_VERSION
+        and (marker_range := find_shard_range(index, MARKER_RANGE_INDEX))
     ]
     return [decode_markers(data) for data in read_ranges(objects, ranges)]
 
@@ -75,7 +79,7 @@ def read_batch_markers(batches: Sequence[Batch], objects: ObjectAccess, cache: B
 def read_batch_records(
     batches: Sequence[Batch], shard_index: int, objects: ObjectAccess, cache: BatchIndexCache, ensemble: EnsembleConfig
 ) -> pa.Table:
-    """Return the shard's records of `batches` in the segment schema, by ascending batch number."""
+    """Return the shard's records of `batches` by ascending batch number, with the segment schema and extra columns."""
     (table,) = iterate_batch_records(batches, shard_index, objects, cache, ensemble, math.inf)
     return table
 
@@ -97,21 +101,24 @@ def iterate_batch_records(
             if byte_count >= max_bytes:
                 yield _read_table(parts, objects, ensemble)
                 parts, byte_count = [], 0
-            parts.append(_BatchPart(batch, shard_range, has_revision_format(index)))
+            parts.append(_BatchPart(batch, shard_range, read_batch_version(index)))
             byte_count += shard_range.size
     yield _read_table(parts, objects, ensemble)
 
 
 def _read_table(parts: list[_BatchPart], objects: ObjectAccess, ensemble: EnsembleConfig) -> pa.Table:
     reads = read_ranges(objects, [(part.batch.object.reference, part.shard_range) for part in parts])
-    records = [decode_shard_range(data, ensemble, part.has_revisions) for part, data in zip(parts, reads, strict=True)]
-    if has_revisions := any(part.has_revisions for part in parts):
-        records = list(map(add_revision_column, records))
-    table = pa.Table.from_batches(records, get_batch_schema(ensemble, has_revisions)).combine_chunks()
+    records = [decode_shard_range(data, ensemble, part.format_version) for part, data in zip(parts, reads, strict=True)]
+    versions = {part.format_version for part in parts}
+    if len(versions) > 1:
+        table = concatenate_records(pa.table(item) for item in records).combine_chunks()
+    else:
+        schema = get_batch_schema(ensemble, max(versions, default=PLAIN_VERSION))
+        table = pa.Table.from_batches(records, schema).combine_chunks()
     batch_numbers = np.repeat(np.array([part.batch.number for part in parts], np.int64), list(map(len, records)))
     columns = [
         *table.columns[: len(get_batch_schema(ensemble))],
         pa.array(batch_numbers),
         pa.array(get_revisions(table)),
     ]
-    return pa.Table.from_arrays(columns, schema=get_segment_schema(ensemble))
+    return append_extra_columns(pa.Table.from_arrays(columns, schema=get_segment_schema(ensemble)), table)

@@ -19,6 +19,7 @@ from expunge.data.objects.record_order import (
     append_slice_indexes,
     get_record_keys,
 )
+from expunge.data.records.extra_fields import concatenate_tables
 from expunge.data.records.placement import compute_slice_indexes
 
 MAX_WINDOW_BYTES = 256 * 1024**2
@@ -49,7 +50,7 @@ def collect_window(tables: Iterable[pa.Table], start: RecordKey, ensemble: Ensem
         kept_tables.append(table)
         byte_count += table.get_total_buffer_size() if table.num_rows else 0
         while byte_count > MAX_WINDOW_BYTES:
-            keys = get_record_keys(pa.concat_tables(kept_tables))
+            keys = get_record_keys(concatenate_tables(kept_tables))
             order = keys.order_distinct_rows()
             median_key = keys.get_key(order[len(order) // 2])
             if median_key == keys.get_key(order[0]):
@@ -58,7 +59,7 @@ def collect_window(tables: Iterable[pa.Table], start: RecordKey, ensemble: Ensem
             for index, table in enumerate(kept_tables):
                 kept_tables[index] = table.filter(get_record_keys(table).create_range_mask(start, end))
             byte_count = sum(table.get_total_buffer_size() for table in kept_tables if table.num_rows)
-    table = pa.concat_tables(kept_tables).combine_chunks()
+    table = concatenate_tables(kept_tables).combine_chunks()
     kept_tables.clear()
     table = table.take(get_record_keys(table).order_distinct_rows())
     return BatchWindow(table, get_record_keys(table), end)

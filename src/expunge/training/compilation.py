@@ -9,10 +9,9 @@ from expunge.data.objects.batches import encode_batch
 from expunge.data.records.json_limits import check_value_count
 from expunge.data.records.schema import get_input_field, validate_records
 from expunge.data.tombstones.index import TombstoneIndex
-from expunge.models.arrow_inputs import get_inputs
-from expunge.models.base import pack_texts
 from expunge.models.ensemble import create_ensemble
 from expunge.models.kernels.byte_planes import split_byte_planes
+from expunge.models.validation import create_probe_input
 from expunge.models.weights import decode_weights, encode_weights
 from expunge.training.audit import train_records
 from expunge.training.state_delta import DeltaEncoder, apply_delta, copy_state
@@ -25,7 +24,10 @@ def compile_kernels(specification: TrainingSpecification) -> None:
     ensemble = specification.ensemble
     value = [1.0] * ensemble.feature_count if ensemble.feature_count else "placeholder text"
     record = {"user_id": "placeholder", get_input_field(ensemble): value, "label": 1}
-    table = validate_records(pa.Table.from_pylist([record]), EnsembleConfig(feature_count=ensemble.feature_count))
+    records = pa.Table.from_pylist([record | {"labels": dict.fromkeys(ensemble.label_names, 1)}])
+    table = validate_records(
+        records, EnsembleConfig(feature_count=ensemble.feature_count, label_names=ensemble.label_names)
+    )
     key = bytes(32)
     encode_batch(table, {DEFAULT_ENSEMBLE_ID: ensemble}, key, TombstoneIndex(key), 0)
 
@@ -34,5 +36,5 @@ def compile_kernels(specification: TrainingSpecification) -> None:
 
     served_weights = decode_weights(encode_weights(weights))
     voters = create_ensemble(specification).replace_voters({0: served_weights})
-    voters.compute_scores(pack_texts([value]) if isinstance(value, str) else get_inputs(table))
+    voters.compute_scores(create_probe_input(ensemble))
     voters.replace_voters({0: None})

@@ -15,6 +15,7 @@ from expunge.data.objects.checksums import compute_checksum
 from expunge.data.objects.record_order import MIN_KEY, RecordKey, RecordKeys, get_record_keys
 from expunge.data.objects.segments import encode_segment
 from expunge.data.objects.shard_manifest import Partition, Segment
+from expunge.data.records.extra_fields import concatenate_tables
 from expunge.training.durable_writes import DurableWrites
 
 # A purge rewrites a whole segment for one erased record, and every job has a fixed cost for each segment.
@@ -35,9 +36,12 @@ def find_mergeable_partitions(partitions: Sequence[Partition]) -> set[int]:
 
 def _estimate_row_offsets(table: pa.Table) -> np.ndarray:
     """Return the approximate stored size of the first `i` rows, for each `i` through the row count."""
-    if "features" in table.column_names:
+    if "text" not in table.column_names:
         return np.arange(table.num_rows + 1) * int(4 * table["features"].type.list_size + _ROW_OVERHEAD_BYTES)
-    return np.concatenate([[0], np.cumsum(pc.binary_length(table["text"]).to_numpy() + _ROW_OVERHEAD_BYTES)])
+    sizes = pc.binary_length(table["text"]).to_numpy() + _ROW_OVERHEAD_BYTES
+    if "features" in table.column_names:
+        sizes += 4 * pc.list_value_length(table["features"]).fill_null(0).to_numpy()
+    return np.concatenate([[0], np.cumsum(sizes)])
 
 
 class SegmentWriter:
@@ -57,7 +61,7 @@ class SegmentWriter:
         if table.num_rows == 0:
             return
         if self._unwritten is not None:
-            table, start = pa.concat_tables([self._unwritten, table]), self._unwritten_start
+            table, start = concatenate_tables([self._unwritten, table]), self._unwritten_start
         keys, offsets, first_row = get_record_keys(table), _estimate_row_offsets(table), 0
         for key in self._list_split_keys(keys, offsets):
             if (end_row := keys.find_row(key)) > first_row:
@@ -115,7 +119,7 @@ class CanonicalSegmentWriter:
         if table.num_rows == 0:
             return
         earlier, start = self._unwritten or (table.slice(0, 0), MIN_KEY)
-        table = pa.concat_tables([earlier, table])
+        table = concatenate_tables([earlier, table])
         keys, offsets, first_row = get_record_keys(table), _estimate_row_offsets(table), 0
         while True:
             end = RecordKey(keys.get_key(first_row).slice_index + 1, 0)

@@ -19,6 +19,7 @@ from expunge.data.objects.record_order import MAX_KEY, MIN_KEY, RecordKey, appen
 from expunge.data.objects.revisions import create_markers
 from expunge.data.objects.segments import SegmentReader, get_filter_keys, get_segment_schema, may_contain_users
 from expunge.data.objects.shard_manifest import Partition, Segment, ShardManifest, is_dated_slice
+from expunge.data.records.extra_fields import concatenate_tables, select_columns
 from expunge.data.records.placement import create_expired_mask
 from expunge.data.records.schema import get_record_schema, select_record_columns
 from expunge.data.tombstones.index import Matches, TombstoneIndex
@@ -182,7 +183,7 @@ class ShardReader:
         for record_range in self.iterate_ranges(positions):
             merged = self.merge_records(record_range, columns)
             if merged.table.num_rows > len(merged.matches.rows):
-                yield remove_rows(merged.table.select(columns), merged.matches.rows)
+                yield remove_rows(select_columns(merged.table, columns), merged.matches.rows)
 
     def iterate_validated_records(self) -> Iterator[pa.Table]:
         """Yield all remaining records in training order, as non-empty validated tables."""
@@ -220,13 +221,16 @@ class ShardReader:
             needed_columns.add("record_id")
         if may_be_obsolete := record_range.position in self.obsolete_positions:
             needed_columns.update(FILTER_COLUMNS)
-        base_table = base.read_table([name for name in all_columns if name in needed_columns])
+        names = [name for name in all_columns if name in needed_columns]
+        base_table = base.read_table(names)
         later_tables = [delta.read_table(all_columns) for delta in deltas]
         stored_count = sum(table.num_rows for table in (base_table, *later_tables))
         if record_range.batch_records is not None:
             later_tables.append(record_range.batch_records)
         # The stored rows come first, so that a duplicate keeps its lower batch number.
-        table = pa.concat_tables([base_table, *(item.select(base_table.column_names) for item in later_tables)])
+        table = concatenate_tables(
+            [base_table, *(select_columns(item, [*names, "slice_index"]) for item in later_tables)]
+        )
         table = table.combine_chunks()
         keys = get_record_keys(table)
         order = keys.order_distinct_rows()
@@ -241,7 +245,7 @@ class ShardReader:
         has_new_records, delta = bool((remaining_order >= stored_count).any()), None
         if has_new_records and len(columns) < len(all_columns):
             later_rows = remaining_order[remaining_order >= base_table.num_rows] - base_table.num_rows
-            delta = pa.concat_tables(later_tables).take(later_rows)
+            delta = concatenate_tables(later_tables).take(later_rows)
         has_erased_records = bool((order[matches.rows] < stored_count).any())
         return MergedRecords(table, matches, has_new_records, has_erased_records, delta, len(order) < distinct_count)
 

@@ -13,14 +13,14 @@ from expunge.data.objects.shard_manifest import ShardManifest, SliceEntry
 from expunge.data.records.schema import get_input_field
 from expunge.data.tombstones.index import Matches
 from expunge.errors import InvariantError
-from expunge.models.arrow_inputs import get_inputs
-from expunge.models.base import Array, Inputs, Texts
+from expunge.models.arrow_inputs import get_training_records
+from expunge.models.base import Array, Texts
 from expunge.protocol import ShardSnapshot
 from expunge.training.context import JobContext
 from expunge.training.durable_writes import DurableWrites
 from expunge.training.segment_writer import CanonicalSegmentWriter, SegmentWriter, find_mergeable_partitions
 from expunge.training.shard_records import MergedRecords, RecordRange, ShardReader
-from expunge.training.slice_training import SlicePart, get_labels, split_slices
+from expunge.training.slice_training import SlicePart, split_slices
 
 # A train job keeps the records that it has read up to this size. Beyond it, training reads the segments again.
 MAX_CACHED_BYTES = 128 * 1024**2
@@ -34,12 +34,6 @@ class _TrainingRecords(NamedTuple):
     parts: list[SlicePart]
     record_hashes: Array
     matches: Matches
-
-
-def _get_training_records(merged: MergedRecords) -> _TrainingRecords:
-    keys = get_record_keys(merged.table)
-    parts = split_slices(get_inputs(merged.table), get_labels(merged.table), *keys.list_slices(), merged.matches.rows)
-    return _TrainingRecords(parts, keys.hashes, merged.matches)
 
 
 class ShardUpdate:
@@ -174,7 +168,7 @@ class ShardUpdate:
             self.has_removed_obsolete_records |= merged.has_obsolete_records
             if self._canonical_writer:
                 self._canonical_writer.add_records(merged.remove_erased_records())
-                return _get_training_records(merged)
+                return self._get_training_records(merged)
             if (
                 partition is None
                 or merged.has_obsolete_records
@@ -184,7 +178,7 @@ class ShardUpdate:
                 or (position in self._purged_positions and merged.has_erased_records)
             ):
                 self._writer.add_records(merged.remove_erased_records(), record_range.start)
-                return _get_training_records(merged)
+                return self._get_training_records(merged)
         elif record_range.batch_records is None:
             records = self._read_training_records(record_range)
             self._writer.add_partition(replace(partition, has_erased_records=len(records.matches.rows) > 0))
@@ -194,7 +188,7 @@ class ShardUpdate:
             if merged.delta is not None:
                 partition = replace(partition, delta=self._writer.write_segment(merged.delta))
         self._writer.add_partition(replace(partition, has_erased_records=merged.has_erased_records))
-        return _get_training_records(merged)
+        return self._get_training_records(merged)
 
     def _may_replace_base(self, record_range: RecordRange) -> bool:
         """Return whether a change to the range replaces its base segment, which takes every column."""
@@ -213,14 +207,24 @@ class ShardUpdate:
         has_cost_of_base = delta_row_count**2 > 2 * base.reader.row_count * new_records.num_rows
         return bool(has_cost_of_base or delta_row_count > _MAX_DELTA_SHARE * base.reader.row_count)
 
+    def _get_training_records(self, merged: MergedRecords) -> _TrainingRecords:
+        keys, records = get_record_keys(merged.table), get_training_records(merged.table, self._ensemble)
+        parts = split_slices(*records, *keys.list_slices(), merged.matches.rows)
+        return _TrainingRecords(parts, keys.hashes, merged.matches)
+
     def _read_training_records(self, record_range: RecordRange) -> _TrainingRecords:
         """Read a whole partition that gains no records. Without a delta segment, its inputs are not copied."""
         (entry, segment), *deltas = record_range.segments
         if deltas or not segment.has_indexed_column(self._training_columns[0]):
-            return _get_training_records(self._reader.merge_records(record_range, self._training_columns))
+            return self._get_training_records(self._reader.merge_records(record_range, self._training_columns))
         matches = self._reader.match_base_segment(record_range)
-        inputs: Inputs = segment.read_features() if self._ensemble.feature_count else Texts(*segment.read_texts())
-        parts = split_slices(inputs, segment.read_labels(), entry.slice_indexes, entry.first_rows, matches.rows)
+        if segment.has_extra_values or self._ensemble.label_names:
+            table = segment.read_table(self._training_columns[:2], keeps_label_dictionary=True)
+            inputs, labels = get_training_records(table, self._ensemble)
+        else:
+            inputs = segment.read_features() if self._ensemble.feature_count else Texts(*segment.read_texts())
+            labels = segment.read_labels()
+        parts = split_slices(inputs, labels, entry.slice_indexes, entry.first_rows, matches.rows)
         return _TrainingRecords(parts, segment.get_record_hashes(), matches)
 
     def _record_range(self, record_range: RecordRange, records: _TrainingRecords) -> None:

@@ -1,5 +1,6 @@
 """The training step that jobs and audits share."""
 
+import functools
 import itertools
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
@@ -8,10 +9,20 @@ from typing import NamedTuple
 import numpy as np
 import pyarrow as pa
 
-from expunge.data.kernels.columns import get_contiguous_array
+from expunge.config import EnsembleConfig
 from expunge.data.kernels.row_removal import list_remaining_ranges
-from expunge.models.arrow_inputs import get_inputs
-from expunge.models.base import Inputs, Labels, Model, State, pack_records, select_inputs, unpack_records
+from expunge.models.arrow_inputs import get_training_records
+from expunge.models.base import (
+    UNKNOWN_LABEL,
+    Inputs,
+    Labels,
+    Model,
+    State,
+    Targets,
+    pack_records,
+    select_inputs,
+    unpack_records,
+)
 from expunge.models.incremental import create_row_bitmap, is_incremental
 
 # `train_slice` gets a slice with more input bytes in consecutive parts. The value determines weights, so it is fixed.
@@ -19,7 +30,10 @@ MAX_CALL_BYTES = 2 * 1024**3
 
 
 class SlicePart(NamedTuple):
-    """Consecutive records of one slice: the rows [start, end) of `inputs` and `labels`, for each row of `ranges`."""
+    """Consecutive records of one slice: the rows [start, end) of `inputs` and `labels`, for each row of `ranges`.
+
+    `record_count` includes the records without a known label. `ranges` leaves those out, and so may be empty.
+    """
 
     slice_index: int
     inputs: Inputs
@@ -32,25 +46,30 @@ def split_slices(
     inputs: Inputs, labels: Labels, slice_indexes: Sequence[int], first_rows: Sequence[int], erased_rows: np.ndarray
 ) -> list[SlicePart]:
     """Return a part for each slice that has rows besides the ascending `erased_rows`. Nothing is copied."""
-    ranges, range_bounds, row_counts = list_remaining_ranges(np.array([*first_rows, len(labels)]), erased_rows)
+    bounds = np.array([*first_rows, len(labels)])
+    ranges, range_bounds, row_counts = list_remaining_ranges(bounds, erased_rows)
+    if len(unlabeled_rows := _find_unlabeled_rows(labels)):
+        ranges, range_bounds, _ = list_remaining_ranges(bounds, np.union1d(erased_rows, unlabeled_rows))
     slices = zip(slice_indexes, itertools.pairwise(range_bounds.tolist()), row_counts.tolist(), strict=True)
     return [
         SlicePart(index, inputs, labels, ranges[start:end], count) for index, (start, end), count in slices if count
     ]
 
 
-def get_labels(table: pa.Table) -> np.ndarray:
-    return np.asarray(get_contiguous_array(table["label"]))
+def _find_unlabeled_rows(labels: Labels) -> np.ndarray:
+    if not isinstance(labels, Targets):
+        return np.flatnonzero(labels == UNKNOWN_LABEL)
+    # A reduction along the short axis is several times slower.
+    return np.flatnonzero(functools.reduce(np.maximum, labels.labels.T) == UNKNOWN_LABEL)
 
 
 def group_slices(parts: Iterable[SlicePart]) -> Iterator[tuple[int, Iterator[SlicePart]]]:
     return itertools.groupby(parts, lambda part: part.slice_index)
 
 
-def train_table(model: Model, state: State, table: pa.Table) -> None:
+def train_table(model: Model, state: State, table: pa.Table, ensemble: EnsembleConfig) -> None:
     """Train `state` in place on `table`, which holds the remaining records of one slice in training order."""
-    ranges = np.array([[0, table.num_rows]])
-    train_parts(model, state, [SlicePart(0, get_inputs(table), get_labels(table), ranges, table.num_rows)])
+    train_parts(model, state, split_slices(*get_training_records(table, ensemble), [0], [0], np.empty(0, np.int64)))
 
 
 def train_parts(model: Model, state: State, parts: Iterable[SlicePart], changed_rows: np.ndarray | None = None) -> int:
@@ -62,11 +81,13 @@ def train_parts(model: Model, state: State, parts: Iterable[SlicePart], changed_
     if is_incremental(model):
         changed_rows = create_row_bitmap(model, state) if changed_rows is None else changed_rows
         for part in parts:
-            model.train_ranges(state, part.inputs, part.labels, part.ranges, changed_rows)
+            if len(part.ranges):
+                model.train_ranges(state, part.inputs, part.labels, part.ranges, changed_rows)
             record_count += part.record_count
     else:
         for buffer in join_parts(parts):
-            model.train_slice(state, *buffer.get_records())
+            if buffer.has_labeled_records():
+                model.train_slice(state, *buffer.get_records())
             record_count += buffer.record_count
             del buffer  # Otherwise it stays in memory while the next one fills.
     return record_count
@@ -76,6 +97,7 @@ class RecordBuffer:
     """Copies of records with up to MAX_CALL_BYTES of input. A bytearray grows without a second copy."""
 
     def __init__(self) -> None:
+        # As in SlicePart, this includes records without a known label, which are not copied.
         self.record_count = 0
         self._input_bytes = 0
         # By the names of `pack_records`: the bytes of each array, and an array of its type without rows.
@@ -99,6 +121,9 @@ class RecordBuffer:
         self._input_bytes += int(sizes[count])
         return count
 
+    def has_labeled_records(self) -> bool:
+        return bool(self._buffers["labels"])
+
     def get_records(self) -> tuple[Inputs, Labels]:
         return unpack_records(
             {
@@ -112,6 +137,7 @@ def join_parts(parts: Iterable[SlicePart]) -> Iterator[RecordBuffer]:
     """I1: where a buffer ends depends on the remaining records alone, and not on the segments that hold them."""
     buffer = RecordBuffer()
     for part in parts:
+        buffer.record_count += part.record_count - int(np.diff(part.ranges).sum())
         for start, end in part.ranges.tolist():
             while start < end:
                 start += buffer.append_records(select_inputs(part.inputs, start, end), part.labels[start:end])

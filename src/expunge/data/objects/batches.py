@@ -6,7 +6,8 @@ Arrow IPC record batch message, so a trainer fetches and verifies its own shard'
 A batch holds each of its records once for each ensemble that it was written for, under cluster-wide shard indexes.
 
 Format 2 adds the column `revision`, and is written only for records that need it. It also has marker batches, whose
-one range holds markers (`revisions.py`) for every shard that the batch is committed to.
+one range holds markers (`revisions.py`) for every shard that the batch is committed to. Format 3 also adds all
+extra fields (`extra_fields.py`), again only for records that need them.
 """
 
 import functools
@@ -22,6 +23,7 @@ from expunge.catalog import DEFAULT_ENSEMBLE_ID, MAX_SHARD_COUNT, Layouts, Route
 from expunge.config import EnsembleConfig
 from expunge.data.kernels.columns import HASH_TYPE, create_hash_column, get_contiguous_array, get_hashes
 from expunge.data.objects.revisions import encode_markers
+from expunge.data.records.extra_fields import add_extra_columns, has_extra_values, list_extra_columns, list_extra_fields
 from expunge.data.records.placement import compute_record_hashes, compute_shard_indexes, create_expired_mask, group_rows
 from expunge.data.records.schema import REVISION_FIELD, get_record_schema, get_revisions
 from expunge.data.tombstones.index import TombstoneIndex, compute_user_hashes
@@ -31,8 +33,8 @@ from expunge.formats import BatchObject, ByteRange, ObjectReference
 
 # The `shard_index` of the range of a marker batch.
 MARKER_RANGE_INDEX = 2**64 - 1
-_HEADER = BATCH_FORMAT.oldest_version.to_bytes(8, "little")
-_REVISION_HEADER = BATCH_FORMAT.version.to_bytes(8, "little")
+PLAIN_VERSION, REVISION_VERSION, EXTRA_FIELDS_VERSION = 1, 2, 3
+_HEADER_BYTES = 8
 _INDEX_ENTRY = np.dtype([("shard_index", "<u8"), ("offset", "<u8"), ("size", "<u8"), ("digest", "V32")])
 
 
@@ -56,10 +58,14 @@ class EncodedBatch:
 
 
 @functools.cache
-def get_batch_schema(ensemble: EnsembleConfig, has_revisions: bool = False) -> pa.Schema:
+def get_batch_schema(ensemble: EnsembleConfig, format_version: int = PLAIN_VERSION) -> pa.Schema:
     """Return the record schema, followed by the keyed hash of the user and the hash of the record."""
-    schema = pa.schema([*get_record_schema(ensemble), ("user_hash", HASH_TYPE), ("record_hash", HASH_TYPE)])
-    return schema.append(REVISION_FIELD) if has_revisions else schema
+    fields = [*get_record_schema(ensemble), ("user_hash", HASH_TYPE), ("record_hash", HASH_TYPE)]
+    if format_version >= REVISION_VERSION:
+        fields.append(REVISION_FIELD)
+    if format_version >= EXTRA_FIELDS_VERSION:
+        fields += list_extra_fields(has_text=not ensemble.feature_count)
+    return pa.schema(fields)
 
 
 def encode_batch(
@@ -77,7 +83,11 @@ def encode_batch(
     is_remaining, revisions = matches.create_remaining_mask(table.num_rows), get_revisions(table)
     is_expired = is_remaining & create_expired_mask(table, cutoff_day)
     accepted_rows = np.flatnonzero(is_remaining & (~is_expired | (revisions > 0)))
-    has_revisions = bool(revisions.any())
+    format_version, optional_columns = (REVISION_VERSION, [revisions]) if revisions.any() else (PLAIN_VERSION, [])
+    if has_extra_values(table):
+        table = add_extra_columns(table)
+        format_version = EXTRA_FIELDS_VERSION
+        optional_columns = [revisions, *(get_contiguous_array(table[name]) for name in list_extra_columns(table))]
     record_columns = table.select(get_record_schema(next(iter(layouts.values()))).names).columns
     columns = [*map(get_contiguous_array, record_columns), create_hash_column(user_hashes)]
     ranges: dict[int, memoryview] = {}
@@ -86,8 +96,8 @@ def encode_batch(
         groups = list(group_rows(compute_shard_indexes(table["user_id"], layout)[accepted_rows]))
         order = accepted_rows[np.concatenate([rows for _, rows in groups])] if groups else accepted_rows
         record_hashes = create_hash_column(compute_record_hashes(table, layout))
-        arrays = [*columns, record_hashes, *([pa.array(revisions)] if has_revisions else [])]
-        records = pa.RecordBatch.from_arrays(arrays, schema=get_batch_schema(layout, has_revisions)).take(order)
+        arrays = [*columns, record_hashes, *optional_columns]
+        records = pa.RecordBatch.from_arrays(arrays, schema=get_batch_schema(layout, format_version)).take(order)
         first_row = 0
         for local_index, rows in groups:
             message = records.slice(first_row, len(rows)).serialize()
@@ -97,11 +107,11 @@ def encode_batch(
         del records
 
     entries = []
-    offset = index_size = len(_HEADER) + len(ranges) * _INDEX_ENTRY.itemsize
+    offset = index_size = _HEADER_BYTES + len(ranges) * _INDEX_ENTRY.itemsize
     for shard_index, data in ranges.items():
         entries.append((shard_index, offset, len(data), blake3(data).digest()))
         offset += len(data)
-    index = (_REVISION_HEADER if has_revisions else _HEADER) + np.array(entries, _INDEX_ENTRY).tobytes()
+    index = format_version.to_bytes(_HEADER_BYTES, "little") + np.array(entries, _INDEX_ENTRY).tobytes()
     return EncodedBatch(
         # Unlike bytes.join on buffers, np.concatenate releases the GIL.
         data=np.concatenate([np.frombuffer(part, np.uint8) for part in (memoryview(index), *ranges.values())]).data,
@@ -119,9 +129,9 @@ def encode_batch(
 
 def encode_marker_batch(markers: np.ndarray, layouts: Layouts) -> EncodedBatch:
     """Encode `markers` for all shards of `layouts`."""
-    data, index_size = encode_markers(markers), len(_HEADER) + _INDEX_ENTRY.itemsize
+    data, index_size = encode_markers(markers), _HEADER_BYTES + _INDEX_ENTRY.itemsize
     entry = (MARKER_RANGE_INDEX, index_size, len(data), blake3(data).digest())
-    index = _REVISION_HEADER + np.array([entry], _INDEX_ENTRY).tobytes()
+    index = REVISION_VERSION.to_bytes(_HEADER_BYTES, "little") + np.array([entry], _INDEX_ENTRY).tobytes()
     routes = {key: np.arange(layout.shard_count, dtype="<u2").tobytes() for key, layout in layouts.items()}
     return EncodedBatch(
         data=memoryview(index + data),
@@ -137,17 +147,17 @@ def encode_marker_batch(markers: np.ndarray, layouts: Layouts) -> EncodedBatch:
     )
 
 
-def has_revision_format(index: bytes | memoryview) -> bool:
-    """Return whether the batch that starts with `index` has format 2. Raises InvariantError for an unknown format."""
-    format_version = int.from_bytes(index[: len(_HEADER)], "little")
+def read_batch_version(index: bytes | memoryview) -> int:
+    """Return the format of the batch that starts with `index`. Raises InvariantError for an unknown one."""
+    format_version = int.from_bytes(index[:_HEADER_BYTES], "little")
     BATCH_FORMAT.check_version(format_version, "a batch")
-    return format_version > BATCH_FORMAT.oldest_version
+    return format_version
 
 
 def find_shard_range(index: bytes, shard_index: int) -> ByteRange | None:
     """Return the range that holds the shard's records, given the first `index_size` bytes of a batch."""
-    BATCH_FORMAT.check_version(int.from_bytes(index[: len(_HEADER)], "little"), "a batch")
-    entries = np.frombuffer(index, _INDEX_ENTRY, offset=len(_HEADER))
+    read_batch_version(index)
+    entries = np.frombuffer(index, _INDEX_ENTRY, offset=_HEADER_BYTES)
     for _, offset, size, digest in entries[entries["shard_index"] == shard_index].tolist():
         return ByteRange(offset, size, digest)
     return None
@@ -158,15 +168,15 @@ def verify_batch(data: bytes | memoryview, key: str, layouts: Layouts, last_ense
 
     An ensemble through `last_ensemble_id` that `layouts` lacks was deleted.
     """
-    has_revisions = has_revision_format(data)
-    if len(data) < len(_HEADER) + _INDEX_ENTRY.itemsize:
+    format_version = read_batch_version(data)
+    if len(data) < _HEADER_BYTES + _INDEX_ENTRY.itemsize:
         raise InvariantError(f"{key} has {len(data)} bytes, which is less than the index of any batch")
     # The first range starts where the index ends.
-    index_size = int(np.frombuffer(data, _INDEX_ENTRY, 1, len(_HEADER))["offset"][0])
+    index_size = int(np.frombuffer(data, _INDEX_ENTRY, 1, _HEADER_BYTES)["offset"][0])
     index = memoryview(data)[:index_size]
-    entry_count = max(len(index) - len(_HEADER), 0) // _INDEX_ENTRY.itemsize
-    entries = np.frombuffer(data, _INDEX_ENTRY, entry_count, len(_HEADER))
-    expected_offset = len(_HEADER) + entries.nbytes
+    entry_count = max(len(index) - _HEADER_BYTES, 0) // _INDEX_ENTRY.itemsize
+    entries = np.frombuffer(data, _INDEX_ENTRY, entry_count, _HEADER_BYTES)
+    expected_offset = _HEADER_BYTES + entries.nbytes
     user_checksums: Counter[int] = Counter()
     for shard_index, offset, size, digest in entries.tolist():
         if offset != expected_offset or blake3(data[offset : offset + size]).digest() != digest:
@@ -176,7 +186,7 @@ def verify_batch(data: bytes | memoryview, key: str, layouts: Layouts, last_ense
             continue
         # No digest covers the shard index of a range.
         ensemble_id = get_ensemble_id(shard_index)
-        records = decode_shard_range(data[offset : offset + size], next(iter(layouts.values())), has_revisions)
+        records = decode_shard_range(data[offset : offset + size], next(iter(layouts.values())), format_version)
         user_checksums[ensemble_id] += int(get_hashes(records["user_hash"]).astype(np.uint32).sum(dtype=np.uint64))
         layout = layouts.get(ensemble_id)
         if layout and compute_shard_indexes(records["user_id"][:1], layout)[0] != get_local_index(shard_index):
@@ -191,7 +201,7 @@ def verify_batch(data: bytes | memoryview, key: str, layouts: Layouts, last_ense
 
 def list_ranges(index: bytes | memoryview) -> dict[int, ByteRange]:
     """Return the ranges of records by shard index, given the first `index_size` bytes of a batch."""
-    entries = np.frombuffer(index, _INDEX_ENTRY, offset=len(_HEADER)).tolist()
+    entries = np.frombuffer(index, _INDEX_ENTRY, offset=_HEADER_BYTES).tolist()
     return {shard_index: ByteRange(*fields) for shard_index, *fields in entries if shard_index != MARKER_RANGE_INDEX}
 
 
@@ -199,14 +209,14 @@ def decode_listed_ranges(
     index: bytes | memoryview, ranges: Iterable[bytes | memoryview], ensemble: EnsembleConfig
 ) -> list[pa.RecordBatch]:
     """Return the records of the `ranges` whose digest is in the unverified `index`. Any `ensemble` gives the schema."""
-    digests, has_revisions = {part.digest for part in list_ranges(index).values()}, has_revision_format(index)
+    digests, format_version = {part.digest for part in list_ranges(index).values()}, read_batch_version(index)
     return [
-        decode_shard_range(bytes(data), ensemble, has_revisions) for data in ranges if blake3(data).digest() in digests
+        decode_shard_range(bytes(data), ensemble, format_version) for data in ranges if blake3(data).digest() in digests
     ]
 
 
 def decode_shard_range(
-    data: bytes | memoryview, ensemble: EnsembleConfig, has_revisions: bool = False
+    data: bytes | memoryview, ensemble: EnsembleConfig, format_version: int = PLAIN_VERSION
 ) -> pa.RecordBatch:
     """Return the records of one range without copying them."""
-    return pa.ipc.read_record_batch(pa.py_buffer(data), get_batch_schema(ensemble, has_revisions))
+    return pa.ipc.read_record_batch(pa.py_buffer(data), get_batch_schema(ensemble, format_version))

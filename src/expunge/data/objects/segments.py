@@ -4,6 +4,9 @@ A training index lies between the last column chunk and the footer, where Parque
 header (MessagePack), and the size of the header (uint32). With it, a retrain needs no Parquet decoding. It locates the
 texts or features inside their one uncompressed page, repeats the lengths and labels, and holds the hashes.
 
+Format 2 is written only for records with extra fields (`extra_fields.py`), or without `label`. The index has each
+distinct value of `labels` once, and for each row its number.
+
 Each distinct user hash is stored once, in ascending order. The block of their first words is the user filter, with
 which an erasure finds the affected segments without reading their records. See journal/decisions/segment-format.md.
 """
@@ -19,15 +22,25 @@ import pyarrow.parquet as pq
 from blake3 import blake3
 
 from expunge.config import EnsembleConfig
-from expunge.data.kernels.columns import create_hash_column, get_hashes, get_packed_values
+from expunge.data.kernels.columns import create_hash_column, get_contiguous_array, get_hashes, get_packed_values
 from expunge.data.kernels.packed_integers import pack_integers, unpack_integers, unpack_offsets, unpack_word_pairs
 from expunge.data.objects.batches import get_batch_schema
+from expunge.data.records.extra_fields import (
+    EXTRA_FEATURES_FIELD,
+    append_extra_columns,
+    has_extra_values,
+    list_extra_columns,
+)
 from expunge.data.records.schema import REVISION_FIELD, get_revisions
 from expunge.errors import InvariantError
 from expunge.format_versions import SEGMENT_FORMAT
 from expunge.formats import ByteRange, Message
 
 _NULLABLE_FIELDS = ("record_id", "created_at")
+# In the block `label`.
+_NULL_LABEL = 2
+# Starts the name of an empty block for each extra column that is stored.
+_EXTRA_PREFIX = "extra/"
 # Only the ids are compressed, because every retrain reads the text.
 _COMPRESSION = {"user_id": "zstd", "record_id": "zstd"}
 _MAX_PAGE_BYTES = 2**30
@@ -92,9 +105,10 @@ def _deduplicate_hashes(hashes: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
 
 
 def _write_parquet(table: pa.Table) -> tuple[np.ndarray, pq.FileMetaData]:
-    string_fields = [field.name for field in table.schema if field.type == pa.large_string()]
+    string_fields = [field.name for field in table.schema if field.type == pa.large_string() and field.name != "labels"]
+    nullable_fields = (*_NULLABLE_FIELDS, *list_extra_columns(table), *(["label"] if table["label"].null_count else []))
     # A required column has no definition levels to encode.
-    schema = pa.schema([field.with_nullable(field.name in _NULLABLE_FIELDS) for field in table.schema])
+    schema = pa.schema([field.with_nullable(field.name in nullable_fields) for field in table.schema])
     sink, collected_metadata = pa.BufferOutputStream(), list[pq.FileMetaData]()
     pq.write_table(
         pa.Table.from_arrays(table.columns, schema=schema),
@@ -104,7 +118,7 @@ def _write_parquet(table: pa.Table) -> tuple[np.ndarray, pq.FileMetaData]:
         write_batch_size=table.num_rows,
         data_page_size=_MAX_PAGE_BYTES,
         compression={name: _COMPRESSION.get(name, "none") for name in table.column_names},
-        use_dictionary=["label", "batch_number"],
+        use_dictionary=["label", "labels", "batch_number"],
         column_encoding=dict.fromkeys(string_fields, "DELTA_LENGTH_BYTE_ARRAY") | {"created_at": "DELTA_BINARY_PACKED"},
         # Statistics would copy ids and message text into the footer.
         write_statistics=False,
@@ -116,6 +130,8 @@ def _write_parquet(table: pa.Table) -> tuple[np.ndarray, pq.FileMetaData]:
 class _SegmentWriter:
     def __init__(self, table: pa.Table) -> None:
         self.blocks: dict[str, _Block] = {}
+        if extra_columns := list_extra_columns(table):
+            table = append_extra_columns(table.drop_columns(extra_columns), table)
         self._table = table
         self._has_revisions = bool(get_revisions(table).any())
         unused_columns = [] if self._has_revisions else ["revision"]
@@ -127,17 +143,27 @@ class _SegmentWriter:
     def encode(self) -> memoryview:
         table = self._table
         self._add_inputs("text" if "text" in table.column_names else "features")
-        self._add_block("label", *pack_integers(np.asarray(table["label"], np.int64)))
+        self._add_labels()
         self._add_block("record_hash", get_hashes(table["record_hash"]))
         user_hashes, indexes = _deduplicate_hashes(get_hashes(table["user_hash"]))
         self._add_block("user_hash", *pack_integers(indexes))
         self._add_block("user_hash/0", user_hashes[:, 0])
         self._add_block("user_hash/1", user_hashes[:, 1])
-        header = msgspec.msgpack.encode(
-            _Header(SEGMENT_FORMAT.version, table.num_rows, self.blocks, self._has_revisions)
-        )
+        format_version = SEGMENT_FORMAT.version if has_extra_values(table) else SEGMENT_FORMAT.oldest_version
+        header = msgspec.msgpack.encode(_Header(format_version, table.num_rows, self.blocks, self._has_revisions))
         suffix = np.frombuffer(header + len(header).to_bytes(_SIZE_BYTES, "little"), np.uint8)
         return np.concatenate([*self._parts, suffix, self._file[self._footer_offset :]]).data
+
+    def _add_labels(self) -> None:
+        column = self._table["label"]
+        labels = column.fill_null(_NULL_LABEL) if column.null_count else column
+        self._add_block("label", *pack_integers(np.asarray(labels, np.int64)))
+        self.blocks |= {_EXTRA_PREFIX + name: _Block(0, 0) for name in list_extra_columns(self._table)}
+        if "labels" in self._table.column_names:
+            encoded = get_contiguous_array(self._table["labels"]).fill_null("").dictionary_encode()
+            self._add_block("labels", *pack_integers(np.asarray(encoded.indices, np.int64)))
+            values = "\n".join(encoded.dictionary.to_pylist()).encode()
+            self._add_block("labels/values", np.frombuffer(values, np.uint8))
 
     def _add_inputs(self, name: str) -> None:
         """Locate the values of a column, which end its page. A column that needed several pages gets no block."""
@@ -182,6 +208,9 @@ class SegmentReader:
             raise InvariantError(f"the index of a segment points outside its {len(data)} bytes")
         self.row_count = header.row_count
         self.has_revisions = header.has_revisions
+        # Whether a record has an extra field, or lacks `label`.
+        self.has_extra_values = header.format_version > SEGMENT_FORMAT.oldest_version
+        self._extra_columns = [name.removeprefix(_EXTRA_PREFIX) for name in header.blocks if _EXTRA_PREFIX in name]
         self._blocks = header.blocks
         self._data = data
         self._file = np.frombuffer(data, np.uint8)
@@ -202,6 +231,7 @@ class SegmentReader:
         return self._get_block("features").copy().view(np.float32).reshape(self.row_count, -1)
 
     def read_labels(self) -> np.ndarray:
+        """Return the block `label`. Only with `has_extra_values` may it hold _NULL_LABEL."""
         return self._read_integers("label").astype(np.int8)
 
     def read_user_hashes(self) -> np.ndarray:
@@ -214,17 +244,29 @@ class SegmentReader:
     def get_record_hashes(self) -> np.ndarray:
         return self._get_block("record_hash").view(np.uint64).reshape(self.row_count, 2)
 
-    def read_table(self, columns: Sequence[str]) -> pa.Table:
+    def read_table(self, columns: Sequence[str], *, keeps_label_dictionary: bool = False) -> pa.Table:
+        """With `label`, the extra columns follow. `keeps_label_dictionary` returns `labels` as a dictionary array."""
+        columns = [*columns, *(self._extra_columns if "label" in columns else ())]
         arrays = {name: self._read_indexed_column(name) for name in columns if name in self._blocks}
+        if "labels" in arrays and not keeps_label_dictionary:
+            arrays["labels"] = arrays["labels"].dictionary_decode()
         if "revision" in columns and not self.has_revisions:
             arrays["revision"] = pa.array(np.zeros(self.row_count, np.int64))
         if parquet_columns := [name for name in columns if name not in arrays]:
             file = pq.ParquetFile(pa.BufferReader(self._data), pre_buffer=False)
             table = file.read(parquet_columns, use_threads=False)
             arrays.update(zip(table.column_names, table.columns, strict=True))
+            if "features" in self._extra_columns and "features" in arrays:
+                arrays["features"] = arrays["features"].cast(EXTRA_FEATURES_FIELD.type)
         return pa.Table.from_arrays([arrays[name] for name in columns], names=list(columns))
 
     def _read_indexed_column(self, name: str) -> pa.Array:
+        if name == "labels":
+            values = [value or None for value in self._get_block("labels/values").tobytes().decode().split("\n")]
+            return pa.DictionaryArray.from_arrays(self._read_integers(name), pa.array(values, pa.large_string()))
+        if name == "label" and self.has_extra_values:
+            labels = self.read_labels()
+            return pa.array(labels, mask=labels == _NULL_LABEL)
         if name == "label":
             return pa.Array.from_buffers(pa.int8(), self.row_count, [None, pa.py_buffer(self.read_labels())])
         if name == "features":

@@ -16,15 +16,17 @@ from expunge.api import MAX_ARROW_BODY_BYTES
 from expunge.config import EnsembleConfig
 from expunge.data.records.column_types import BINARY_TYPES, UUID_BYTES_TYPE, decode_dictionary
 from expunge.data.records.dates import KEEP_UNDATED_METADATA
+from expunge.data.records.named_labels import MAX_RECORD_LABEL_COUNT
 from expunge.data.records.pandas_indexes import UNNAMED_INDEX_COLUMN, list_range_index_names
 from expunge.data.records.schema import (
     ID_FIELDS,
     RecordChecks,
     concatenate_records,
-    create_unused_input_error,
+    create_undeclared_field_error,
     decode_field,
     get_record_schema,
-    get_unused_input_field,
+    list_declared_extra_fields,
+    list_undeclared_fields,
     validate_records,
 )
 from expunge.errors import InvalidInputError, OverloadedError, RequestTooLargeError
@@ -35,6 +37,8 @@ MAX_MESSAGE_COUNT = 64 * 1024
 MAX_DICTIONARY_COPY_BYTES = 8 * 1024**3
 # Three string offsets, the timestamp and the label.
 _FIXED_ROW_BYTES = 33
+# Two more offsets and the weight.
+_FIXED_EXTRA_BYTES = 20
 # Validation lists every invalid row of its input, so it gets this many rows at a time.
 _VALIDATION_ROW_COUNT = 256 * 1024
 # Field indexes in Arrow's Message.fbs, from the root table to `RecordBatch.compression`.
@@ -135,24 +139,30 @@ def _has_table(flatbuffer: bytes, field_indexes: tuple[int, ...]) -> bool:
 def _check_record_columns(body: bytes, ensemble: EnsembleConfig) -> tuple[pa.Schema, int]:
     """Return the decoded schema and size of the columns that records have. No batch is kept, nor its dictionaries."""
     reader, names = pa.ipc.open_stream(body), [*get_record_schema(ensemble).names, "revision"]
+    names += list_declared_extra_fields(ensemble)
     indexes = [index for index, name in enumerate(reader.schema.names) if name in names]
     schema = pa.schema([_get_decoded_field(reader.schema.field(index)) for index in indexes])
     if len(set(schema.names)) < len(schema) or "user_id" not in schema.names:
         raise InvalidInputError("the Arrow stream must have a user_id column, and each record column once at most")
     _check_column_names(reader.schema, names, ensemble)
     row_count = decoded_bytes = copied_bytes = 0
-    unused_indexes = reader.schema.get_all_field_indices(get_unused_input_field(ensemble))
+    undeclared_names = list_undeclared_fields(ensemble)
+    undeclared_indexes = [index for index, name in enumerate(reader.schema.names) if name in undeclared_names]
+    row_bytes = _FIXED_ROW_BYTES + 4 * (ensemble.feature_count + ensemble.extra_feature_count)
+    if "labels" in schema.names:
+        row_bytes += _FIXED_EXTRA_BYTES + sum(len(f'"{name}":0,') for name in ensemble.label_names)
     for batch in reader:
         if reader.stats.num_dictionary_deltas:
             copied_bytes += batch.get_total_buffer_size()
         if copied_bytes > MAX_DICTIONARY_COPY_BYTES:
             raise RequestTooLargeError("the Arrow stream has too many dictionary deltas; write it without them")
-        batch.select(unused_indexes).validate()
-        if any(batch.column(index).null_count < batch.num_rows for index in unused_indexes):
-            raise create_unused_input_error(row_count, ensemble)
+        batch.select(undeclared_indexes).validate()
+        for index in undeclared_indexes:
+            if batch.column(index).null_count < batch.num_rows:
+                raise create_undeclared_field_error(row_count, reader.schema.names[index], ensemble)
         batch = batch.select(indexes)
         batch.validate(full=True)
-        decoded_bytes += batch.num_rows * (_FIXED_ROW_BYTES + 4 * ensemble.feature_count)
+        decoded_bytes += batch.num_rows * row_bytes
         if decoded_bytes <= MAX_DECODED_BYTES:
             decoded_bytes += sum(map(_count_string_bytes, batch.columns))
         if decoded_bytes > MAX_DECODED_BYTES:
@@ -164,7 +174,7 @@ def _check_record_columns(body: bytes, ensemble: EnsembleConfig) -> tuple[pa.Sch
 def _check_column_names(schema: pa.Schema, field_names: list[str], ensemble: EnsembleConfig) -> None:
     """Refuse a column or an index of `schema` that would be dropped. It may hold record ids, dates or deletions."""
     for name in schema.names:
-        if name not in (*field_names, get_unused_input_field(ensemble), UNNAMED_INDEX_COLUMN):
+        if name not in (*field_names, *list_undeclared_fields(ensemble), UNNAMED_INDEX_COLUMN):
             raise InvalidInputError(
                 f"the Arrow stream has the unknown column `{name:.100}`; rename it to one of {', '.join(field_names)},"
                 " or remove it"
@@ -179,6 +189,8 @@ def _check_column_names(schema: pa.Schema, field_names: list[str], ensemble: Ens
 
 def _get_decoded_field(field: pa.Field) -> pa.Field:
     """Refuse the types whose size `_count_string_bytes` cannot bound."""
+    if field.name == "labels" and _is_label_collection(field.type):
+        return field
     is_list = isinstance(field.type, pa.ListType | pa.LargeListType | pa.FixedSizeListType)
     is_dictionary = pa.types.is_dictionary(field.type)
     value_type = field.type.value_type if is_list or is_dictionary else field.type
@@ -186,6 +198,17 @@ def _get_decoded_field(field: pa.Field) -> pa.Field:
     if not ((is_string and not is_list) or pa.types.is_primitive(value_type) or value_type == pa.null()):
         raise InvalidInputError(f"column {field.name} has the unsupported type {field.type}")
     return pa.field(field.name, value_type if is_dictionary else field.type)
+
+
+def _is_label_collection(data_type: pa.DataType) -> bool:
+    """Every name and value of these types takes space in the stream, except a field of nulls."""
+    if pa.types.is_map(data_type):
+        return data_type.key_type in (pa.string(), pa.large_string()) and pa.types.is_primitive(data_type.item_type)
+    return (
+        pa.types.is_struct(data_type)
+        and data_type.num_fields <= MAX_RECORD_LABEL_COUNT
+        and all(pa.types.is_primitive(field.type) or field.type == pa.null() for field in data_type)
+    )
 
 
 def _is_converted_to_text(value_type: pa.DataType) -> bool:

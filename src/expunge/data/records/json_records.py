@@ -11,17 +11,22 @@ import pyarrow as pa
 from expunge.api import MAX_INGEST_RECORDS, MAX_REVISION
 from expunge.config import EnsembleConfig
 from expunge.data.kernels.columns import get_contiguous_array
+from expunge.data.records.extra_fields import reads_single_label
 from expunge.data.records.id_columns import find_rounded_ids
 from expunge.data.records.json_limits import check_value_count
 from expunge.data.records.json_strings import REPEATED_KEY_REASON, decode_replacing_surrogates, find_repeated_key
+from expunge.data.records.named_labels import LABELS_REASON
 from expunge.data.records.rounded_ids import ROUNDED_COLUMN_REASON, ROUNDED_INTEGER_REASON, find_rounded_integers
 from expunge.data.records.schema import (
     ID_FIELDS,
+    UNREAD_LABEL_REASON,
     InvalidRecordError,
     RecordChecks,
-    create_unused_input_error,
+    UndeclaredFieldError,
+    create_undeclared_field_error,
     get_input_field,
-    get_unused_input_field,
+    list_declared_extra_fields,
+    list_undeclared_fields,
     validate_records,
 )
 from expunge.errors import InvalidInputError
@@ -29,7 +34,9 @@ from expunge.errors import InvalidInputError
 
 class JsonRecord(msgspec.Struct, forbid_unknown_fields=True, gc=False):
     user_id: str | int
-    label: Literal[0, 1]
+    label: Literal[0, 1] | None = None
+    labels: dict[str, Literal[0, 1] | bool | None] | None = None
+    weight: float | None = None
     record_id: str | int | None = None
     text: str | None = None
     features: list[float] | None = None
@@ -44,6 +51,8 @@ class RecordsBody(msgspec.Struct, forbid_unknown_fields=True):
 
 _JSON_DECODER = msgspec.json.Decoder(RecordsBody)
 _RECORD_ERROR = re.compile(r"(?P<reason>.*) - at `\$\.records\[(?P<row>\d+)\]\.?(?P<field>\w*).*`", re.DOTALL)
+_EXTRA_TYPES = {"labels": pa.large_string(), "weight": pa.float64(), "features": pa.large_list(pa.float64())}
+_REASONS = {"label": "must be 0 or 1", "labels": LABELS_REASON}
 _FIELD_IN_REASON = re.compile(r"field `(\w+)`")
 
 
@@ -53,7 +62,7 @@ def _translate_decode_error(error: Exception) -> InvalidInputError:
         return InvalidInputError(f"invalid request body: {error}")
     named_field = _FIELD_IN_REASON.search(match["reason"])
     field = match["field"] or (named_field[1] if named_field else "(record)")
-    return InvalidRecordError(int(match["row"]), field, "must be 0 or 1" if field == "label" else match["reason"])
+    return InvalidRecordError(int(match["row"]), field, _REASONS.get(field, match["reason"]))
 
 
 def decode_json_records(body: bytes, ensemble: EnsembleConfig) -> pa.Table:
@@ -74,12 +83,13 @@ def decode_json_bodies(bodies: list[bytes], ensemble: EnsembleConfig) -> list[pa
     bounds = accumulate((len(request.records) for request in requests), initial=0)
     tables = [table.slice(start, end - start) for start, end in pairwise(bounds)]
     for request, request_table in zip(requests, tables, strict=True):
-        _check_request(request, request_table, ensemble)
+        _check_request(request, request_table)
     return tables
 
 
 def _decode_request(body: bytes, ensemble: EnsembleConfig) -> RecordsBody:
-    check_value_count(body, MAX_INGEST_RECORDS * (len(JsonRecord.__struct_fields__) + ensemble.feature_count))
+    list_size = ensemble.feature_count + ensemble.extra_feature_count + len(ensemble.label_names)
+    check_value_count(body, MAX_INGEST_RECORDS * (len(JsonRecord.__struct_fields__) + list_size))
     try:
         request = decode_replacing_surrogates(_JSON_DECODER.decode, body)
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
@@ -88,8 +98,24 @@ def _decode_request(body: bytes, ensemble: EnsembleConfig) -> RecordsBody:
         object_index, key = repetition
         if key in RecordsBody.__struct_fields__:
             raise InvalidInputError(f"invalid request body: the key {key} occurs more than once")
-        raise InvalidRecordError(object_index, key, REPEATED_KEY_REASON)
+        # The `labels` of a record close before it does.
+        object_counts = accumulate(1 + (record.labels is not None) for record in request.records)
+        row_index = next((index for index, count in enumerate(object_counts) if count > object_index), 0)
+        raise InvalidRecordError(row_index, f"{key:.100}", REPEATED_KEY_REASON)
+    _check_declared_fields(request.records, ensemble)
     return request
+
+
+def _check_declared_fields(records: list[JsonRecord], ensemble: EnsembleConfig) -> None:
+    for field in list_undeclared_fields(ensemble):
+        for row_index, value in enumerate(map(attrgetter(field), records)):
+            if value is not None:
+                raise create_undeclared_field_error(row_index, field, ensemble)
+    for row_index, record in enumerate(records if ensemble.label_names else ()):
+        if record.labels is None and record.label is None:
+            raise InvalidRecordError(row_index, "labels", "is required, and is {} if no label is known")
+        if record.labels is None and not reads_single_label(ensemble):
+            raise UndeclaredFieldError(row_index, "label", UNREAD_LABEL_REASON)
 
 
 def _validate_request(request: RecordsBody, ensemble: EnsembleConfig) -> pa.Table:
@@ -108,14 +134,17 @@ def _validate_request(request: RecordsBody, ensemble: EnsembleConfig) -> pa.Tabl
     }
     if any(revisions := [record.revision for record in records]):
         columns["revision"] = pa.array(revisions, pa.int64())
+    for field in list_declared_extra_fields(ensemble):
+        values = list(map(attrgetter(field), records))
+        if field == "labels":
+            values = [None if value is None else msgspec.json.encode(value) for value in values]
+        if any(value is not None for value in values):
+            columns[field] = pa.array(values, _EXTRA_TYPES[field])
     return validate_records(pa.table(columns), ensemble, checks=checks)
 
 
-def _check_request(request: RecordsBody, table: pa.Table, ensemble: EnsembleConfig) -> None:
+def _check_request(request: RecordsBody, table: pa.Table) -> None:
     """Refuse what the conversion of `request` to `table` hides, and what the exact ids of another request hide."""
-    for row_index, value in enumerate(map(attrgetter(get_unused_input_field(ensemble)), request.records)):
-        if value is not None:
-            raise create_unused_input_error(row_index, ensemble)
     for field in () if request.verbatim_ids else ID_FIELDS:
         if row_indexes := find_rounded_integers(map(attrgetter(field), request.records)):
             raise InvalidRecordError(row_indexes[0], field, ROUNDED_INTEGER_REASON)

@@ -16,6 +16,14 @@ from expunge.config import EnsembleConfig
 from expunge.data.kernels.columns import get_contiguous_array, get_microseconds, get_validity
 from expunge.data.kernels.siphash import hash_column, hash_words
 from expunge.data.records.dates import FIRST_REAL_DAY, MICROSECONDS_PER_DAY, match_dates_before, match_unset_dates
+from expunge.data.records.extra_fields import (
+    get_extra_features,
+    get_packed_extra_features,
+    get_record_weights,
+    has_extra_values,
+    list_extra_columns,
+)
+from expunge.data.records.named_labels import get_label_matrix, get_single_labels
 from expunge.data.records.schema import get_input_field, get_revisions
 
 # Undated slices take the lowest indexes, which precede every representable date.
@@ -29,6 +37,7 @@ class _Domain(enum.IntEnum):
     ID_BLOCK = 2
     RECORD_ID = 3
     RECORD = 4
+    EXTRA_FIELDS = 5
 
 
 def _get_key(ensemble: EnsembleConfig, domain: _Domain) -> bytes:
@@ -71,7 +80,11 @@ def create_expired_mask(table: pa.Table, cutoff_day: int) -> np.ndarray:
 
 
 def compute_record_hashes(table: pa.Table, ensemble: EnsembleConfig) -> np.ndarray:
-    """Return a hash (uint64[n, 2]) of all fields of each record. It is the record's identity and its sort key."""
+    """Return a hash (uint64[n, 2]) of all fields of each record. It is the record's identity and its sort key.
+
+    Its first word decides the order, and covers only what `ensemble` reads. So the labels of other ensembles change no
+    weight of this one.
+    """
     has_record_id, has_date = get_validity(table["record_id"]), get_validity(table["created_at"])
     prefixes = np.zeros((table.num_rows, 6), np.uint64)
     prefixes[:, 0:2] = hash_column(_get_key(ensemble, _Domain.USER_ID), table["user_id"])
@@ -79,10 +92,47 @@ def compute_record_hashes(table: pa.Table, ensemble: EnsembleConfig) -> np.ndarr
         prefixes[:, 2:4] = hash_column(_get_key(ensemble, _Domain.RECORD_ID), table["record_id"])
         prefixes[~has_record_id, 2:4] = 0
     prefixes[:, 4] = get_microseconds(table["created_at"]).view(np.uint64)
-    prefixes[:, 5] = np.asarray(table["label"]).view(np.uint8) | has_date.view(np.uint8) << 1
+    prefixes[:, 5] = has_date.view(np.uint8) << 1
     if "revision" in table.schema.names:
         prefixes[:, 5] |= get_revisions(table).view(np.uint64) << np.uint64(2)
-    return hash_column(_get_key(ensemble, _Domain.RECORD), table[get_input_field(ensemble)], prefixes)
+    if ensemble.label_names:
+        prefixes = np.column_stack([prefixes, *_list_target_words(table, ensemble)])
+    else:
+        prefixes[:, 5] |= get_single_labels(table) == 1
+    hashes = hash_column(_get_key(ensemble, _Domain.RECORD), table[get_input_field(ensemble)], prefixes)
+    if ensemble.label_names or has_extra_values(table):
+        hashes[:, 1] ^= _hash_stored_labels(table, ensemble)
+    return hashes
+
+
+def _list_target_words(table: pa.Table, ensemble: EnsembleConfig) -> list[np.ndarray]:
+    """Return uint64 columns with the extra fields, as an ensemble with `label_names` reads them."""
+    labels = get_label_matrix(table, ensemble)
+    words = np.zeros((len(labels), -(-labels.shape[1] // 8)), np.uint64)
+    words.view(np.int8)[:, : labels.shape[1]] = labels
+    columns = [words, get_record_weights(table).view(np.uint32).astype(np.uint64)]
+    if ensemble.extra_feature_count:
+        features, has_features = get_extra_features(table, ensemble.extra_feature_count)
+        vectors = pa.FixedSizeListArray.from_arrays(features.ravel(), ensemble.extra_feature_count)
+        columns.append(hash_column(_get_key(ensemble, _Domain.EXTRA_FIELDS), vectors) * has_features[:, None])
+    return columns
+
+
+def _hash_stored_labels(table: pa.Table, ensemble: EnsembleConfig) -> np.ndarray:
+    """Return a hash (uint64) of `label` and the extra fields. It is 0 if the record's first word covers them all."""
+    key, labels = _get_key(ensemble, _Domain.EXTRA_FIELDS), get_single_labels(table)
+    words = np.zeros((table.num_rows, 6), np.uint64)
+    words[:, 0], words[:, 1] = labels.view(np.uint8), get_record_weights(table).view(np.uint32)
+    is_covered = (labels >= 0) & (not ensemble.label_names)
+    for name in list_extra_columns(table):
+        has_value = get_validity(table[name])
+        is_covered &= ~has_value
+        if name == "labels":
+            words[:, 2:4] = hash_column(key, table[name]) * has_value[:, None]
+        elif name == "features":
+            words[:, 4:6] = hash_column(key, get_packed_extra_features(table)) * has_value[:, None]
+    hashes: np.ndarray = hash_words(key, words)[:, 0] * ~is_covered
+    return hashes
 
 
 def order_distinct_records(record_hashes: np.ndarray) -> np.ndarray:

@@ -1,9 +1,10 @@
 """The record schema, and the validation that every path into the cluster shares.
 
-A validated table has the record schema, followed by REVISION_FIELD if it may have a revision above 0.
+A validated table has the record schema. It also has REVISION_FIELD if it may have a revision above 0, and those extra
+fields (`extra_fields.py`) that its source had.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from datetime import UTC, datetime, timedelta
 from typing import NamedTuple
 
@@ -22,12 +23,22 @@ from expunge.data.records.dates import (
     match_unset_dates,
     parse_iso_timestamp,
 )
+from expunge.data.records.extra_fields import (
+    EXTRA_FEATURES_FIELD,
+    MAX_RECORD_WEIGHT,
+    append_extra_columns,
+    concatenate_tables,
+    list_extra_columns,
+    list_extra_fields,
+    reads_single_label,
+)
 from expunge.data.records.id_columns import (
     NULL_WORD_REVISION_REASON,
     find_rounded_ids,
     match_null_words,
     normalize_id_column,
 )
+from expunge.data.records.named_labels import encode_labels, format_map_entries, join_label_columns, parse_labels
 from expunge.data.records.rounded_ids import ROUNDED_COLUMN_REASON
 from expunge.errors import InvalidInputError
 
@@ -39,6 +50,8 @@ DATE_SPELLING_COLUMN = "created_at_spelling"
 # pandas writes a column of integers with missing values as floats, which are exact only below this.
 _MAX_EXACT_FLOAT = 2**53
 _REVISION_PATTERN = r"^(\d{1,19}|\d{1,15}\.0+)$"
+_FLAG_TYPES = (pa.bool_(), pa.null())
+UNREAD_LABEL_REASON = "is read by no ensemble; send `labels`, or create an ensemble with default_label_name"
 _EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 _MICROSECOND = timedelta(microseconds=1)
 _MIN_MICROSECONDS = (datetime.min.replace(tzinfo=UTC) - _EPOCH) // _MICROSECOND
@@ -60,6 +73,11 @@ class RecordChecks(NamedTuple):
     # The input has KEEP_UNDATED_METADATA.
     keeps_undated: bool = False
 
+    @property
+    def accepts_undeclared_fields(self) -> bool:
+        """An export may have fields of an ensemble that has since been deleted."""
+        return self.is_export and not self.is_ingest
+
 
 DEFAULT_CHECKS = RecordChecks()
 
@@ -74,22 +92,45 @@ class InvalidRecordError(InvalidInputError):
         self.reason = reason
 
 
+class UndeclaredFieldError(InvalidRecordError):
+    """No ensemble reads the field. A gateway then checks whether one has been created."""
+
+
 def get_input_field(ensemble: EnsembleConfig) -> str:
     """Return the name of the column that the model reads."""
     return "features" if ensemble.feature_count else "text"
 
 
-def get_unused_input_field(ensemble: EnsembleConfig) -> str:
-    return "text" if ensemble.feature_count else "features"
+def list_declared_extra_fields(ensemble: EnsembleConfig) -> list[str]:
+    """Return the names of the extra fields that `ensemble` reads."""
+    return [field.name for field in list_extra_fields(ensemble.extra_feature_count > 0)] if ensemble.label_names else []
 
 
-def create_unused_input_error(row_index: int, ensemble: EnsembleConfig) -> InvalidRecordError:
+def list_undeclared_fields(ensemble: EnsembleConfig) -> list[str]:
+    """Return the record fields for which `ensemble` accepts only null."""
+    declared_names = [get_input_field(ensemble), *list_declared_extra_fields(ensemble)]
+    return [name for name in ("text", "features", "labels", "weight") if name not in declared_names]
+
+
+def create_undeclared_field_error(row_index: int, field: str, ensemble: EnsembleConfig) -> UndeclaredFieldError:
     reason = f"would be lost, because this ensemble stores only `{get_input_field(ensemble)}`; leave it out"
-    return InvalidRecordError(row_index, get_unused_input_field(ensemble), reason)
+    if field == "features":
+        reason += ", or create an ensemble with extra_feature_count"
+    elif field != "text":
+        reason = "is read by no ensemble; leave it out, or create an ensemble with label_names"
+    return UndeclaredFieldError(row_index, field, reason)
+
+
+def _describe_vector_length(feature_count: int) -> str:
+    return f"must have {feature_count} values"
+
+
+def describe_undeclared_label(name: str, ensemble: EnsembleConfig) -> str:
+    return f"has the name {name}, which is in no ensemble's label_names ({', '.join(ensemble.label_names)})"
 
 
 def get_record_schema(ensemble: EnsembleConfig) -> pa.Schema:
-    """Return the schema of validated records. Only `record_id` and `created_at` hold nulls."""
+    """Return the schema of validated records. `record_id`, `created_at` and `label` may hold nulls."""
     input_type = pa.list_(pa.float32(), ensemble.feature_count) if ensemble.feature_count else pa.large_string()
     return pa.schema(
         {
@@ -118,7 +159,7 @@ def add_revision_column(table: pa.Table | pa.RecordBatch) -> pa.Table:
 def select_record_columns(table: pa.Table, ensemble: EnsembleConfig) -> pa.Table:
     """Return stored rows as a validated table."""
     schema = get_record_schema(ensemble)
-    return _append_revisions(table.select(schema.names).cast(schema), get_revisions(table))
+    return append_extra_columns(_append_revisions(table.select(schema.names).cast(schema), get_revisions(table)), table)
 
 
 def _append_revisions(records: pa.Table, revisions: np.ndarray) -> pa.Table:
@@ -126,10 +167,10 @@ def _append_revisions(records: pa.Table, revisions: np.ndarray) -> pa.Table:
 
 
 def concatenate_records(tables: Iterable[pa.Table]) -> pa.Table:
-    """Concatenate one or more validated tables, of which only some may have REVISION_FIELD."""
+    """Concatenate one or more validated tables, of which only some may have each optional column."""
     tables = list(tables)
     has_revisions = any("revision" in table.schema.names for table in tables)
-    return pa.concat_tables(map(add_revision_column, tables) if has_revisions else tables)
+    return concatenate_tables(list(map(add_revision_column, tables)) if has_revisions else tables)
 
 
 def _parse_timestamp(text: str) -> int:
@@ -164,6 +205,10 @@ class _Converter:
         self._first_row = first_row
         # Each item holds ascending row indexes, a field and a reason.
         self.violations: list[tuple[np.ndarray, str, str]] = []
+        # The reasons of `violations` that another ensemble might not have.
+        self.undeclared_reasons = {UNREAD_LABEL_REASON}
+        names = list_extra_columns(table) if checks.accepts_undeclared_fields else list_declared_extra_fields(ensemble)
+        self._extra_names = [name for name in names if name in table.schema.names]
 
     def convert_table(self) -> pa.Table:
         schema = get_record_schema(self._ensemble)
@@ -173,16 +218,23 @@ class _Converter:
             self._convert_ids("user_id", self._ensemble.user_id_type, is_required=True),
             self._convert_ids("record_id", self._ensemble.record_id_type, is_required=False),
             self._convert_features() if self._ensemble.feature_count else self._convert_texts(),
-            self._convert_labels(),
+            self._convert_single_labels(),
             self._convert_timestamps(),
         ]
         records = pa.Table.from_arrays(columns, schema=schema)
-        if "revision" not in self._table.schema.names:
-            return records
-        revisions = self._convert_revisions(records["record_id"])
-        if self._checks.is_ingest and not self._checks.keeps_undated and revisions.any():
-            self._check_correction_dates(revisions > 0, records["created_at"])
-        return _append_revisions(records, revisions)
+        if "revision" in self._table.schema.names:
+            revisions = self._convert_revisions(records["record_id"])
+            if self._checks.is_ingest and not self._checks.keeps_undated and revisions.any():
+                self._check_correction_dates(revisions > 0, records["created_at"])
+            records = _append_revisions(records, revisions)
+        converters = {
+            "labels": self._convert_named_labels,
+            "weight": self._convert_weights,
+            "features": self._convert_extra_features,
+        }
+        for name in self._extra_names:
+            records = records.append_column(name, converters[name]())
+        return records
 
     def _check_correction_dates(self, is_correction: np.ndarray, dates: pa.ChunkedArray) -> None:
         field = DATE_SPELLING_COLUMN if DATE_SPELLING_COLUMN in self._table.schema.names else "created_at"
@@ -253,29 +305,93 @@ class _Converter:
         self._reject_rows(is_too_long, "text", f"must have at most {MAX_TEXT_BYTES} bytes")
         return array
 
-    def _convert_features(self) -> pa.Array:
-        feature_count = self._ensemble.feature_count
-        array = self._read_column("features", pa.list_(pa.float32()), is_required=True)
+    def _read_features(self, *, is_required: bool) -> pa.Array:
+        array = self._read_column("features", pa.list_(pa.float32()), is_required=is_required)
         is_list = isinstance(array.type, pa.ListType | pa.LargeListType | pa.FixedSizeListType)
         if not is_list or not (
             pa.types.is_floating(array.type.value_type) or pa.types.is_integer(array.type.value_type)
         ):
             raise self._create_type_error("features", "a list of numbers", array)
+        return array
+
+    def _convert_extra_features(self) -> pa.Array:
+        array = self._read_features(is_required=False)
+        if self._checks.accepts_undeclared_fields:
+            return array.cast(EXTRA_FEATURES_FIELD.type)
+        feature_count, has_features = self._ensemble.extra_feature_count, get_validity(array)
+        self.undeclared_reasons.add(_describe_vector_length(feature_count))
+        values = self._convert_vectors(array, feature_count).filter(has_features).flatten()
+        offsets = np.concatenate([[0], np.cumsum(has_features) * feature_count])
+        return pa.LargeListArray.from_arrays(offsets, values, mask=pa.array(~has_features))
+
+    def _convert_features(self) -> pa.Array:
+        return self._convert_vectors(self._read_features(is_required=True), self._ensemble.feature_count)
+
+    def _convert_vectors(self, array: pa.Array, feature_count: int) -> pa.Array:
         has_length = np.asarray(pc.equal(pc.list_value_length(array), feature_count).fill_null(False))
-        self._reject_rows(~has_length & get_validity(array), "features", f"must have {feature_count} values")
+        self._reject_rows(~has_length & get_validity(array), "features", _describe_vector_length(feature_count))
         values = np.zeros((len(array), feature_count), np.float32)
         flat_values = array.filter(has_length).flatten().cast(pa.float32(), safe=False)
         values[has_length] = np.asarray(flat_values).reshape(-1, feature_count)
         self._reject_rows(~np.isfinite(values).all(axis=1), "features", "must hold finite float32 values")
         return pa.FixedSizeListArray.from_arrays(values.reshape(-1), feature_count)
 
-    def _convert_labels(self) -> pa.Array:
-        array = self._read_column("label", pa.int8(), is_required=True)
-        if not (pa.types.is_integer(array.type) or pa.types.is_floating(array.type) or array.type == pa.bool_()):
-            raise self._create_type_error("label", "0 or 1", array)
+    def _convert_single_labels(self) -> pa.Array:
+        has_named_labels = "labels" in self._extra_names
+        array = self._read_column("label", pa.int8(), is_required=not has_named_labels)
+        if not (has_named_labels or reads_single_label(self._ensemble) or self._checks.accepts_undeclared_fields):
+            self._reject_rows(array.is_valid(), "label", UNREAD_LABEL_REASON)
+        return self._convert_binary_values(array, "label")
+
+    def _convert_binary_values(self, array: pa.Array, field: str) -> pa.Array:
+        if not (pa.types.is_integer(array.type) or pa.types.is_floating(array.type) or array.type in _FLAG_TYPES):
+            raise self._create_type_error(field, "0 or 1", array)
         values = np.asarray(array.cast(pa.float64(), safe=False).fill_null(0))
-        self._reject_rows((values != 0) & (values != 1), "label", "must be 0 or 1")
-        return pa.array((values == 1).view(np.int8))
+        self._reject_rows((values != 0) & (values != 1), field, "must be 0 or 1")
+        return pa.array((values == 1).view(np.int8), mask=~get_validity(array) if array.null_count else None)
+
+    def _convert_named_labels(self) -> pa.Array:
+        """The column holds JSON objects, structs or maps."""
+        array = self._read_column("labels", pa.large_string(), is_required=False)
+        if pa.types.is_struct(array.type):
+            names = array.type.names
+            if len(set(names)) < len(names):
+                raise InvalidRecordError(self._first_row, "labels", "has a name more than once")
+            columns = zip(names, array.flatten(), strict=True)
+            labels = {name: self._convert_binary_values(column, f"labels.{name:.63}") for name, column in columns}
+            array = join_label_columns(labels) if labels else pa.nulls(len(array), pa.large_string())
+        elif pa.types.is_map(array.type):
+            array = pa.array(map(format_map_entries, array.to_pylist()), pa.large_string())
+        elif not is_string_column(array):
+            raise self._create_type_error("labels", "a struct, a map or a JSON object", array)
+        array = array.dictionary_encode()
+        texts, reasons = [], dict[str, list[int]]()
+        for index, text in enumerate(array.dictionary.to_pylist()):
+            try:
+                texts.append(self._encode_labels(parse_labels(text)))
+            except InvalidInputError as error:
+                reasons.setdefault(str(error), []).append(index)
+                texts.append(None)
+        for reason, indexes in reasons.items():
+            self._reject_rows(pc.is_in(array.indices, pa.array(indexes, array.indices.type)), "labels", reason)
+        return pa.array(texts, pa.large_string()).take(array.indices)
+
+    def _encode_labels(self, members: Sequence[tuple[str, object]]) -> str | None:
+        text = encode_labels(members)
+        for name, _ in () if self._checks.accepts_undeclared_fields else members:
+            if name not in self._ensemble.label_names:
+                self.undeclared_reasons.add(reason := describe_undeclared_label(name, self._ensemble))
+                raise InvalidInputError(reason)
+        return text
+
+    def _convert_weights(self) -> pa.Array:
+        array = self._read_column("weight", pa.float32(), is_required=False)
+        if not (pa.types.is_integer(array.type) or pa.types.is_floating(array.type)):
+            raise self._create_type_error("weight", "a number", array)
+        values = np.asarray(array.cast(pa.float64(), safe=False).cast(pa.float32()).fill_null(1))
+        is_valid = (values > 0) & (values <= MAX_RECORD_WEIGHT)
+        self._reject_rows(~is_valid, "weight", f"must be above 0, and at most {MAX_RECORD_WEIGHT:,.0f}")
+        return pa.array(values, mask=values == 1)
 
     def _convert_revisions(self, record_ids: pa.ChunkedArray) -> np.ndarray:
         array = self._read_column("revision", pa.int64(), is_required=False)
@@ -328,7 +444,8 @@ def validate_records(
     records = converter.convert_table()
     if converter.violations:
         rows, field, reason = min(converter.violations, key=lambda violation: int(violation[0][0]))
-        raise InvalidRecordError(first_row + int(rows[0]), field, reason)
+        error_type = UndeclaredFieldError if reason in converter.undeclared_reasons else InvalidRecordError
+        raise error_type(first_row + int(rows[0]), field, reason)
     return records
 
 

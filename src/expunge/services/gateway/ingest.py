@@ -3,18 +3,21 @@
 import asyncio
 import contextlib
 from collections.abc import Awaitable, Callable
+from functools import partial
 
 import msgspec
 import pyarrow as pa
 
 from expunge.api import ClusterStatus, IngestResult
-from expunge.catalog import get_layouts
+from expunge.catalog import Catalog, get_layouts
+from expunge.config import EnsembleConfig
 from expunge.control.ingest import MAX_BATCH_USER_COUNT
 from expunge.data.objects.batches import EncodedBatch, encode_batch
 from expunge.data.records.arrow_records import ArrowBody
 from expunge.data.records.dates import UNSET_DATE_REASON, match_unset_dates
+from expunge.data.records.extra_fields import merge_record_fields
 from expunge.data.records.json_records import decode_json_bodies, decode_json_records
-from expunge.data.records.schema import InvalidRecordError, concatenate_records
+from expunge.data.records.schema import InvalidRecordError, UndeclaredFieldError, concatenate_records
 from expunge.errors import AttemptClosedError, ExpungeError, UnavailableError
 from expunge.formats import BATCH_GROUP, EPOCH_SHIFT, BatchObject, create_object_key
 from expunge.protocol import CommitBatch, GetClusterStatus, IngestAttempt, OpenIngest
@@ -46,6 +49,25 @@ class Ingestor:
         self._decoding_lock = asyncio.Lock()
         self._placement = BatchPlacement()
         self._has_retention: bool | None = None
+        # What the ensembles of the last known catalog read.
+        self._declared_fields = context.ensemble
+
+    async def fetch_declared_fields(self) -> EnsembleConfig:
+        self._declare_fields(await self._context.fetch_catalog())
+        return self._declared_fields
+
+    def _declare_fields(self, catalog: Catalog) -> None:
+        self._declared_fields = merge_record_fields(self._context.ensemble, get_layouts(catalog.ensembles).values())
+
+    async def _decode_records(self, decode: Callable[[], Awaitable[pa.Table]]) -> pa.Table:
+        """A field is refused only by a catalog with every ensemble that was created before the request."""
+        known_fields = self._declared_fields
+        try:
+            return await decode()
+        except UndeclaredFieldError:
+            if await self.fetch_declared_fields() == known_fields:
+                raise
+        return await decode()
 
     async def fetch_has_retention(self) -> bool:
         """The cutoff of a setting that was removed still applies. Another setting needs a restart."""
@@ -62,9 +84,11 @@ class Ingestor:
 
     async def ingest_json(self, body: bytes) -> IngestResult:
         if len(body) < MIN_THREAD_BYTES:
-            table = await self._decode_small_body(body)
+            table = await self._decode_records(partial(self._decode_small_body, body))
         else:
-            table = await asyncio.to_thread(decode_json_records, body, self._context.ensemble)
+            table = await self._decode_records(
+                lambda: asyncio.to_thread(decode_json_records, body, self._declared_fields)
+            )
         await self._check_unset_dates(table)
         return await self.queue.submit_item(table, len(body) + REQUEST_OVERHEAD_BYTES)
 
@@ -74,23 +98,30 @@ class Ingestor:
         # One body in each iteration, so that thousands of small ingests cannot delay an erasure.
         async with self._decoding_lock:
             await asyncio.sleep(0)
-            return decode_json_records(body, self._context.ensemble)
+            return decode_json_records(body, self._declared_fields)
 
     async def _decode_bodies(self, bodies: list[bytes]) -> list[pa.Table | None]:
         """Return None for every body if any is invalid, so that each gets its own result or error."""
         try:
-            return list(decode_json_bodies(bodies, self._context.ensemble))
+            return list(decode_json_bodies(bodies, self._declared_fields))
         except Exception:  # A foreign exception must fail only its own request, not the queue's task.
             return [None] * len(bodies)
 
     async def ingest_arrow(self, body: bytes, reserve_bytes: Callable[[int], Awaitable[object]]) -> IngestResult:
         """`reserve_bytes` gets the decoded size of a `body` that expands, before it is decoded."""
-        stream = await asyncio.to_thread(ArrowBody, body, self._context.ensemble)
-        if stream.decoded_bytes > max(MIN_THREAD_BYTES, MAX_UNRESERVED_EXPANSION * len(body)):
-            await reserve_bytes(stream.decoded_bytes)
-        table = await asyncio.to_thread(stream.decode_records)
+        decoded_bytes = 0
+
+        async def decode_body() -> pa.Table:
+            nonlocal decoded_bytes
+            stream = await asyncio.to_thread(ArrowBody, body, self._declared_fields)
+            if stream.decoded_bytes > max(MIN_THREAD_BYTES, MAX_UNRESERVED_EXPANSION * len(body), decoded_bytes):
+                await reserve_bytes(stream.decoded_bytes)
+            decoded_bytes = stream.decoded_bytes
+            return await asyncio.to_thread(stream.decode_records)
+
+        table = await self._decode_records(decode_body)
         await self._check_unset_dates(table)
-        (result,) = await self._ingest_tables([table], is_bulk=stream.decoded_bytes >= MIN_BULK_BYTES)
+        (result,) = await self._ingest_tables([table], is_bulk=decoded_bytes >= MIN_BULK_BYTES)
         return result
 
     async def _ingest_tables(self, tables: list[pa.Table], is_bulk: bool = False) -> list[IngestResult]:
@@ -104,6 +135,7 @@ class Ingestor:
     async def _commit_batch(self, table: pa.Table, is_bulk: bool) -> tuple[EncodedBatch, int]:
         leader = self._context.leader
         attempt = await leader.call(OpenIngest(is_bulk))
+        self._declare_fields(attempt.catalog)
         try:
             await self._record_signs(table["user_id"], attempt.attempt_id >> EPOCH_SHIFT)
             batch, batch_object = await self._write_batch(table, attempt)

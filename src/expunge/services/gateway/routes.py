@@ -205,7 +205,14 @@ class CoreRoutes:
 
     async def get_ingest_rules(self, request: Request) -> Response:
         """Return the settings besides the specification that decide whether a record is valid."""
-        rules = api.IngestRules(self._context.ensemble.user_id_pattern, await self.ingestor.fetch_has_retention())
+        has_retention, fields = await self.ingestor.fetch_has_retention(), await self.ingestor.fetch_declared_fields()
+        rules = api.IngestRules(
+            fields.user_id_pattern,
+            has_retention,
+            fields.label_names,
+            fields.default_label_name,
+            fields.extra_feature_count,
+        )
         return create_json_response(rules)
 
     async def get_specification(self, request: Request) -> Response:

@@ -28,7 +28,8 @@ class RemoteTrainingState:
     def train_parts(self, parts: Iterable[SlicePart]) -> int:
         record_count = 0
         for buffer in join_parts(parts):
-            self._call("train_records", parts=list_encoded_parts(pack_records(*buffer.get_records())))
+            if buffer.has_labeled_records():
+                self._call("train_records", parts=list_encoded_parts(pack_records(*buffer.get_records())))
             record_count += buffer.record_count
             del buffer  # Otherwise it stays in memory while the next one fills.
         return record_count
