@@ -79,7 +79,7 @@ parser.add_argument("--users", type=int, default=122, help="erased from each sha
 parser.add_argument("--slots", type=int, default=1, help="of each of the three nodes")
 parser.add_argument("--waves", type=int, default=3)
 parser.add_argument("--settle-seconds", type=float, default=8)
-parser.add_argument("--pause-seconds", type=float, default=1, help="from 25 on, a purge includes the checkpoints' writes")
+parser.add_argument("--pause-seconds", type=float, default=1, help="25 includes the checkpoints' writes")
 parser.add_argument("--profile-stage", choices=["wave", "purge"], help="record this stage with perf")
 parser.add_argument("--ports", type=int, nargs=2, default=ports._PORT_RANGE)
 arguments = parser.parse_args()

@@ -145,6 +145,28 @@ def test_logits_equal_reference(texts):
     assert fingerprint_texts(texts) == pytest.approx(expected, rel=1e-12)
 
 
+def test_letters_are_joined_at_every_position_of_a_chunk():
+    generator = random.Random(0)
+    tokens = ["a", "b", "5", "$", "я", "ab", "яa", "世", "x" * 8, "y" * 16, "z" * 17]
+    gaps = ["", " ", " ", " ", ".", "  ", " - ", " " * 63, " " * 64, "." * 130]
+    texts = [
+        "".join(generator.choice(gaps) + generator.choice(tokens) for _ in range(generator.randrange(12)))
+        + generator.choice(gaps)
+        for _ in range(3000)
+    ]
+    labels = [int(generator.random() < 0.1) for _ in texts]
+    reference, state = ReferenceSubwordTrainer(0.9, 10**6), MODEL.create_state()
+    for text, label in zip(texts, labels, strict=True):
+        reference.train_text(text, label)
+    state["record_counts"][0] = 10**6
+
+    MODEL.train_slice(state, pack_texts(texts), np.array(labels, np.int8))
+
+    weights = {index: int(state["rows"][index]) >> 16 for index in np.flatnonzero(state["rows"]).tolist()}
+    assert weights == {index: reference.weights[index] for index in reference.counts}
+    assert state["bias"].tolist() == [reference.bias, reference.bias_accumulator]
+
+
 @pytest.mark.parametrize("earlier_negative_count", [0, 3900, 10**6])
 def test_training_equals_reference_trainer(earlier_negative_count):
     texts, labels = create_texts(0)

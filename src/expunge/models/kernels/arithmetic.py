@@ -35,6 +35,12 @@ def estimate_inverse_root(value: np.float32) -> np.float32:
 
 
 @inline_kernel
+def compute_logarithm_bound(value: float) -> float:
+    """Return 0.001 to 0.061 less than `log(value)`. The bits of a float interpolate its logarithm linearly."""
+    return float((np.float64(value).view(np.int64) - (1023 << 52)) * (_LN_2 / 2**52) - 0.001)
+
+
+@inline_kernel
 def compute_feature_value(feature_count: int) -> float:
     """Return the value of each of a text's `feature_count` features, which gives the text a norm of about 1."""
     return 1.0 / math.sqrt(max(feature_count, 1))

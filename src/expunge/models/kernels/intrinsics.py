@@ -5,19 +5,21 @@
 import functools
 
 from llvmlite import ir
-from numba import int64, types, uint32, uint64
+from numba import boolean, int64, types, uint32, uint64
 from numba.core import cgutils
+from numba.core.registry import cpu_target
 from numba.extending import intrinsic
 
 COPY_SIZE = 128
 FOLD_SIZE = 64
-TOKEN_COPY_SIZE = 16
+SPACE = 0x20
 # Characters that are written in place of a letter. "1" can stand for "i" or "l", so all three become one.
 LETTER_LOOKALIKES = {"l": "i", "L": "i", "@": "a"}
 NUMBER_LOOKALIKES = {"0": "o", "1": "i", "3": "e", "4": "a", "5": "s", "$": "s", "7": "t"}
 # Represents "$" in a token. Tokenization keeps it, as it does every byte beyond ASCII, and valid UTF-8 never has it.
 DOLLAR_BYTE = 0xC0
 
+_FIRST_LEAD_BYTE = 0xC2
 _BYTE = ir.IntType(8)
 _FOLD_CHUNK = ir.VectorType(_BYTE, FOLD_SIZE)
 
@@ -39,6 +41,21 @@ def define_intrinsic(signature):
         return intrinsic(functools.update_wrapper(resolve_types, function))
 
     return define_function
+
+
+def call_function(builder, name, result_type, *arguments):
+    function_type = ir.FunctionType(result_type, [argument.type for argument in arguments])
+    return builder.call(cgutils.get_or_insert_function(builder.module, function_type, name), arguments)
+
+
+@intrinsic
+def get_item_size(typing_context, array):
+    """Unlike `array.itemsize`, this is a constant, so that an address takes no multiplication."""
+    return int64(array), lambda context, *_: context.get_constant(int64, array.dtype.bitwidth // 8)
+
+
+def shuffle_vectors(builder, first, second, positions):
+    return builder.shuffle_vector(first, second, ir.VectorType(ir.IntType(32), len(positions))(list(positions)))
 
 
 def load_value(builder, address, value_type, offset=0):
@@ -102,34 +119,58 @@ def copy_chunk(builder, source_address, target_address):
     return builder.trunc(builder.cttz(mask, cgutils.false_bit), ir.IntType(64))
 
 
+def _convert_to_mask(builder, conditions):
+    return builder.bitcast(conditions, ir.IntType(FOLD_SIZE))
+
+
+def _fold_bytes(builder, chunk):
+    """Return `chunk` in lowercase, and whether each byte is a letter, a digit or beyond ASCII."""
+    lowercase = builder.or_(chunk, _repeat_byte(0x20))
+    is_letter = _match_range(builder, lowercase, "a", 26)
+    is_alphanumeric = builder.or_(is_letter, _match_range(builder, chunk, "0", 10))
+    is_token_byte = builder.or_(is_alphanumeric, builder.icmp_signed("<", chunk, _repeat_byte(0)))
+    return builder.select(is_letter, lowercase, chunk), is_token_byte
+
+
 @define_intrinsic(uint64(int64))
 def fold_chunk(builder, address):
     """Lowercase FOLD_SIZE bytes in place, and return a bit mask of the letters, digits and bytes beyond ASCII."""
-    chunk = load_value(builder, address, _FOLD_CHUNK)
-    lowercase = builder.or_(chunk, _repeat_byte(0x20))
-    is_letter = _match_range(builder, lowercase, "a", 26)
-    store_value(builder, address, builder.select(is_letter, lowercase, chunk))
-    is_alphanumeric = builder.or_(is_letter, _match_range(builder, chunk, "0", 10))
-    is_token_byte = builder.or_(is_alphanumeric, builder.icmp_signed("<", chunk, _repeat_byte(0)))
-    return builder.bitcast(is_token_byte, ir.IntType(FOLD_SIZE))
+    chunk, is_token_byte = _fold_bytes(builder, load_value(builder, address, _FOLD_CHUNK))
+    store_value(builder, address, chunk)
+    return _convert_to_mask(builder, is_token_byte)
 
 
-def _define_replacement(replacements):
-    """Return an intrinsic that applies `replacements` to the FOLD_SIZE bytes at an address, in place."""
+@define_intrinsic(types.UniTuple(uint64, 2)(int64, boolean))
+def fold_canonical_chunk(builder, address, keeps_numbers):
+    """Like `fold_chunk`, after replacing the lookalikes. Every byte outside the mask becomes a space.
 
-    @define_intrinsic(types.none(int64))
-    def replace_characters(builder, address):
-        chunk = result = load_value(builder, address, _FOLD_CHUNK)
+    The second result is a bit mask of the first bytes of characters beyond ASCII.
+    """
+
+    def replace_characters(replacements):
+        result = chunk
         for pair in replacements.items():
             source, target = (_repeat_byte(ord(character)) for character in pair)
             result = builder.select(builder.icmp_unsigned("==", chunk, source), target, result)
         store_value(builder, address, result)
 
-    return replace_characters
+    chunk = load_value(builder, address, _FOLD_CHUNK)
+    with builder.if_else(keeps_numbers) as (with_numbers, without_numbers):
+        with with_numbers:
+            replace_characters(LETTER_LOOKALIKES | {"$": chr(DOLLAR_BYTE)})
+        with without_numbers:
+            replace_characters(LETTER_LOOKALIKES | NUMBER_LOOKALIKES)
+    folded_chunk, is_token_byte = _fold_bytes(builder, load_value(builder, address, _FOLD_CHUNK))
+    store_value(builder, address, builder.select(is_token_byte, folded_chunk, _repeat_byte(SPACE)))
+    is_lead_byte = builder.icmp_unsigned(">=", chunk, _repeat_byte(_FIRST_LEAD_BYTE))
+    return _convert_to_mask(builder, is_token_byte), _convert_to_mask(builder, is_lead_byte)
 
 
-replace_all_lookalikes = _define_replacement(LETTER_LOOKALIKES | NUMBER_LOOKALIKES)
-replace_letter_lookalikes = _define_replacement(LETTER_LOOKALIKES | {"$": chr(DOLLAR_BYTE)})
+@define_intrinsic(uint64(int64))
+def find_spaces(builder, address):
+    """Return a bit mask of the spaces among FOLD_SIZE bytes."""
+    chunk = load_value(builder, address, _FOLD_CHUNK)
+    return _convert_to_mask(builder, builder.icmp_unsigned("==", chunk, _repeat_byte(SPACE)))
 
 
 @define_intrinsic(uint64(int64))
@@ -137,19 +178,62 @@ def find_number_bytes(builder, address):
     """Return a bit mask of the digits and the DOLLAR_BYTE values among FOLD_SIZE bytes."""
     chunk = load_value(builder, address, _FOLD_CHUNK)
     is_dollar = builder.icmp_unsigned("==", chunk, _repeat_byte(DOLLAR_BYTE))
-    return builder.bitcast(builder.or_(_match_range(builder, chunk, "0", 10), is_dollar), ir.IntType(FOLD_SIZE))
+    return _convert_to_mask(builder, builder.or_(_match_range(builder, chunk, "0", 10), is_dollar))
 
 
-@define_intrinsic(types.none(int64, int64))
-def copy_token_chunk(builder, source_address, target_address):
-    """Copy TOKEN_COPY_SIZE bytes."""
-    store_value(builder, target_address, load_value(builder, source_address, ir.VectorType(_BYTE, TOKEN_COPY_SIZE)))
+def _has_byte_compression():
+    """Both variants of an intrinsic give the same result. Numba's cache is specific to the CPU's features."""
+    return "+avx512vbmi2" in cpu_target.target_context.codegen().magic_tuple()[2].split(",")
+
+
+def _compress_bytes(builder, chunk, mask):
+    conditions = builder.bitcast(mask, ir.VectorType(ir.IntType(1), FOLD_SIZE))
+    return call_function(builder, "llvm.x86.avx512.mask.compress.v64i8", _FOLD_CHUNK, chunk, chunk, conditions)
+
+
+@define_intrinsic(types.none(int64, uint64, int64))
+def compress_chunk(builder, source_address, mask, target_address):
+    """Copy those of FOLD_SIZE bytes that `mask` selects. The rest of FOLD_SIZE bytes at the target may change too."""
+    if _has_byte_compression():
+        chunk = load_value(builder, source_address, _FOLD_CHUNK)
+        store_value(builder, target_address, _compress_bytes(builder, chunk, mask))
+        return
+    for offset in range(FOLD_SIZE):
+        store_value(builder, target_address, load_value(builder, source_address, _BYTE, offset))
+        target_address = builder.add(target_address, builder.and_(builder.lshr(mask, mask.type(offset)), mask.type(1)))
 
 
 @define_intrinsic(types.none(int64, uint64, uint32))
-def store_widened_bytes(builder, address, packed_bytes, offset):
-    """Write each of the eight bytes of `packed_bytes`, plus `offset`, as a uint32."""
-    vector_type = ir.VectorType(offset.type, 8)
-    values = builder.zext(builder.bitcast(packed_bytes, ir.VectorType(_BYTE, 8)), vector_type)
-    offsets = builder.insert_element(vector_type(None), offset, offset.type(0))
-    store_value(builder, address, builder.add(values, builder.shuffle_vector(offsets, offsets, vector_type(None))))
+def store_bit_positions(builder, address, mask, first_position):
+    """Write `first_position` plus the index of each set bit, as a uint32. The rest of FOLD_SIZE values may change too.
+
+    A fixed number of writes is predictable, and the next call overwrites the surplus.
+    """
+
+    def store_positions(target_address, indexes, offset):
+        vector_type = ir.VectorType(first_position.type, indexes.type.count)
+        first = builder.insert_element(vector_type(None), first_position, first_position.type(0))
+        offsets = builder.add(builder.shuffle_vector(first, first, vector_type(None)), vector_type(offset))
+        store_value(builder, target_address, builder.add(builder.zext(indexes, vector_type), offsets))
+
+    if _has_byte_compression():
+        indexes = _compress_bytes(builder, _FOLD_CHUNK(list(range(FOLD_SIZE))), mask)
+        halves = [shuffle_vectors(builder, indexes, indexes, range(start, start + 32)) for start in (0, 32)]
+        store_positions(address, halves[0], 0)
+        with builder.if_then(builder.icmp_unsigned(">", builder.ctpop(mask), mask.type(32)), likely=False):
+            store_positions(builder.add(address, address.type(4 * 32)), halves[1], 0)
+        return
+    table = builder.ptrtoint(_get_bit_position_table(builder.module), address.type)
+    for offset in range(0, FOLD_SIZE, 8):
+        byte = builder.and_(builder.lshr(mask, mask.type(offset)), mask.type(0xFF))
+        indexes = load_value(builder, builder.add(table, builder.mul(byte, byte.type(8))), ir.VectorType(_BYTE, 8))
+        store_positions(address, indexes, offset)
+        address = builder.add(address, builder.mul(builder.ctpop(byte), byte.type(4)))
+
+
+def _get_bit_position_table(module):
+    """Entry `byte` has 8 bytes, which start with the index of each of its set bits."""
+    table = b"".join(bytes(bit for bit in range(8) if byte >> bit & 1).ljust(8, b"\0") for byte in range(256))
+    return module.globals.get("bit_positions") or cgutils.global_constant(
+        module, "bit_positions", cgutils.make_bytearray(table)
+    )

@@ -8,9 +8,8 @@ The IR is portable: LLVM splits a vector for a CPU with narrower registers, and 
 
 from llvmlite import ir
 from numba import int64, types, uint32
-from numba.core import cgutils
 
-from expunge.models.kernels.intrinsics import define_intrinsic, load_value, store_value
+from expunge.models.kernels.intrinsics import call_function, define_intrinsic, load_value, store_value
 
 LANE_COUNT = 16
 INT32 = ir.IntType(32)
@@ -61,10 +60,9 @@ class Lanes:
         return Lanes(self.builder, value)
 
     def sum_lanes(self):
-        """Return the sum, which must fit int32, as an int64."""
-        function_type, name = ir.FunctionType(INT32, [INTEGER_LANES]), f"llvm.vector.reduce.add.v{LANE_COUNT}i32"
-        function = cgutils.get_or_insert_function(self.builder.module, function_type, name)
-        return self.builder.sext(self.builder.call(function, [self.value]), ir.IntType(64))
+        """Return the sum as an int64."""
+        values = self.builder.sext(self.value, ir.VectorType(ir.IntType(64), LANE_COUNT))
+        return call_function(self.builder, f"llvm.vector.reduce.add.v{LANE_COUNT}i64", ir.IntType(64), values)
 
     def store(self, address):
         store_value(self.builder, address, self.value)

@@ -11,7 +11,13 @@ import numpy as np
 from numba import boolean, float64
 
 from expunge.models.base import Array
-from expunge.models.kernels.arithmetic import compute_feature_value, compute_sigmoid, estimate_inverse_root
+from expunge.models.kernels.arithmetic import (
+    compute_feature_value,
+    compute_logarithm_bound,
+    compute_sigmoid,
+    estimate_inverse_root,
+)
+from expunge.models.kernels.canonical_form import NgramWorkspace
 from expunge.models.kernels.changed_rows import RANGE_ARGUMENTS, mark_row
 from expunge.models.kernels.compiler import compile_kernel, declare_input, declare_output, inline_kernel
 from expunge.models.kernels.feature_codes import CODE_WEIGHTS
@@ -24,8 +30,14 @@ from expunge.models.kernels.subword_rows import (
     take_rows,
     update_rows,
 )
-from expunge.models.kernels.subword_text import create_subword_workspaces, list_block_features
-from expunge.models.kernels.text import INDEX_COUNT, MAX_BLOCK_TEXTS, TEXT_ARGUMENTS, get_address
+from expunge.models.kernels.subword_text import (
+    create_subword_workspaces,
+    get_ngram_range,
+    hash_block_features,
+    list_block_features,
+    list_text_features,
+)
+from expunge.models.kernels.text import INDEX_COUNT, MAX_BLOCK_TEXTS, TEXT_ARGUMENTS, Workspace, get_address
 
 UNITS_PER_LEARNING_RATE = 512
 # Added to a text's feature count before normalization, so that the features of a very short text do not dominate.
@@ -44,34 +56,57 @@ _SEED_MULTIPLIER = 0x9E3779B1
 
 
 @inline_kernel
-def _compute_seed(features: Array, start: int, end: int) -> int:
-    """It depends on the text alone, so that a new record does not change how later ones are sampled and rounded."""
-    middle = np.int64(features[np.uint64(start + end >> 1)])
-    return int(np.int64(features[np.uint64(start)] + features[np.uint64(max(end - 1, 0))]) + (middle << 13))
+def _compute_seed(workspace: Workspace, ngram_workspace: NgramWorkspace, row: int) -> int:
+    """Mix the first, the middle and the last feature of a text.
+
+    It depends on the text alone, so that a new record does not change how later ones are sampled and rounded.
+    """
+    (words, bounds), ngrams = workspace[:2], ngram_workspace[0]
+    ngram_start, ngram_end = get_ngram_range(ngram_workspace[1], row)
+    word_count = bounds[row + 1] - bounds[row]
+    middle_position = word_count + ngram_end - ngram_start >> 1
+    if middle_position < word_count:
+        middle = words[np.uint64(bounds[row] + middle_position)]
+    else:
+        middle = ngrams[np.uint64(ngram_start + middle_position - word_count)]
+    last = (
+        ngrams[np.uint64(ngram_end - 1)] if ngram_start < ngram_end else words[np.uint64(max(bounds[row + 1] - 1, 0))]
+    )
+    return int(np.int64(words[np.uint64(bounds[row])]) + np.int64(last) + (np.int64(middle) << 13))
 
 
 @inline_kernel
 def _sample_record(
-    rows: Array, bias: Array, features: Array, span: tuple[int, int, int], record_count: int, weight_scale: float
+    rows: Array,
+    bias: Array,
+    workspace: Workspace,
+    ngram_workspace: NgramWorkspace,
+    row: int,
+    seed: int,
+    record_count: int,
+    weight_scale: float,
 ) -> float:
     """Return 0 if the update for a record of label 0 is omitted, and otherwise the inverse of its probability.
 
     An update costs three times as much as this estimate of the error. Its expected value stays the same.
     """
-    start, words_end, end = span
-    if record_count <= _UNSAMPLED_RECORD_COUNT or start == end:
+    words, bounds = workspace[:2]
+    word_count = bounds[row + 1] - bounds[row]
+    if record_count <= _UNSAMPLED_RECORD_COUNT or word_count == 0:
         return 1.0
-    total, position = 0, start
-    while position < end:
-        total += sum_rows(get_address(rows, 0), get_address(features, position), words_end - position)
-        position += LANE_COUNT
-    total -= (position - end) * (rows[features[np.uint64(start)]] >> 16)  # The padding repeats the first feature.
-    error = compute_sigmoid(bias[0] + total * weight_scale * compute_feature_value(end - start + _FEATURE_COUNT_OFFSET))
-    probability = min(
-        max(error * (1 / _MAX_SAMPLED_ERROR), _UNSAMPLED_RECORD_COUNT / record_count, _MIN_PROBABILITY), 1.0
-    )
-    draw = _compute_seed(features, start, end) * _SEED_MULTIPLIER & 0xFFFFFFFF
-    return 1 / probability if draw < probability * 2**32 else 0.0
+    ngram_start, ngram_end = get_ngram_range(ngram_workspace[1], row)
+    ngram_count, ngrams_address = ngram_end - ngram_start, get_address(ngram_workspace[0], ngram_start)
+    value = compute_feature_value(word_count + ngram_count + _FEATURE_COUNT_OFFSET)
+    draw = (seed * _SEED_MULTIPLIER & 0xFFFFFFFF) * 2.0**-32
+    min_probability = max(_UNSAMPLED_RECORD_COUNT / record_count, _MIN_PROBABILITY)
+    # The error is below exp(logit). So most records are omitted by a comparison, without waiting for the sigmoid.
+    logit_limit = compute_logarithm_bound(draw * _MAX_SAMPLED_ERROR) if draw >= min_probability else -np.inf
+    total = sum_rows(get_address(rows, 0), get_address(words, bounds[row]), word_count, ngrams_address, ngram_count)
+    logit = bias[0] + total * weight_scale * value
+    if logit < logit_limit:
+        return 0.0
+    probability = min(max(compute_sigmoid(logit) * (1 / _MAX_SAMPLED_ERROR), min_probability), 1.0)
+    return 1 / probability if draw < probability else 0.0
 
 
 @inline_kernel
@@ -80,21 +115,16 @@ def _train_record(
     bias: Array,
     features: Array,
     values: Array,
-    span: tuple[int, int, int],
+    words_end: int,
+    end: int,
+    seed: int,
     label: int,
     importance: float,
     weight_scale: float,
 ) -> None:
     """`values` is a buffer of the size of `features`."""
-    start, words_end, end = span
     rows_address = get_address(rows, 0)
-    total = distinct_count = 0
-    position = start
-    while position < end:
-        terms = take_rows(
-            rows_address, get_address(features, position), get_address(values, position - start), words_end - position
-        )
-        total, distinct_count, position = total + terms[0], distinct_count + terms[1], position + LANE_COUNT
+    total, distinct_count = take_rows(rows_address, get_address(features, 0), get_address(values, 0), words_end, end)
     value = compute_feature_value(distinct_count + _FEATURE_COUNT_OFFSET)
     error = label - compute_sigmoid(bias[0] + total * weight_scale * value)
     bias[1] += importance * error * error
@@ -106,15 +136,14 @@ def _train_record(
         np.float32(error * (value * _STEP_UNITS)),
         1 if label else int(importance * NEGATIVE_COUNT_UNITS + 0.5),
     )
-    seed = _compute_seed(features, start, end)
-    position = start
+    position = 0
     while position < end:
-        addresses = get_address(features, position), get_address(values, position - start)
+        addresses = get_address(features, position), get_address(values, position)
         update_rows(*addresses, words_end - position, step, increment, seed)
         position += LANE_COUNT
-    while position > start:
+    while position > 0:
         position -= LANE_COUNT
-        put_rows(rows_address, get_address(features, position), get_address(values, position - start))
+        put_rows(rows_address, get_address(features, position), get_address(values, position))
 
 
 @compile_kernel(
@@ -143,8 +172,10 @@ def train_texts(
 ) -> None:
     """Train on the texts in `ranges` in one pass."""
     workspace, ngram_workspace = create_subword_workspaces(offsets[ranges[0, 0] : ranges[-1, 1] + 1])
-    features, spans = ngram_workspace[0], np.empty((min(len(offsets), MAX_BLOCK_TEXTS), 3), np.int64)
-    values = np.empty(len(features), np.int32)
+    # The loads of `sum_rows` use up to LANE_COUNT indexes after a text's own.
+    workspace[0].fill(0)
+    ngram_workspace[0].fill(0)
+    features, values = np.empty(len(ngram_workspace[0]), np.uint32), np.empty(len(ngram_workspace[0]), np.int32)
     marks_all_rows = ranges[-1, 1] - ranges[0, 0] >= _MIN_RECORDS_TO_MARK_ALL_ROWS
     if marks_all_rows:
         changed_rows.fill(~np.uint64(0))
@@ -152,20 +183,22 @@ def train_texts(
         first_row, end_row = ranges[range_index, 0], ranges[range_index, 1]
         range_offsets = offsets[: end_row + 1]
         while first_row < end_row:
-            text_count = list_block_features(
-                data, range_offsets, character_table, first_row, workspace, ngram_workspace, spans
+            text_count = hash_block_features(
+                data, range_offsets, character_table, first_row, workspace, ngram_workspace
             )
             for row in range(text_count):
-                label = int(labels[first_row + row] != 0)
+                label = int(labels[np.uint64(first_row + row)] != 0)
                 record_counts[label] += 1
-                span = spans[row, 0], spans[row, 1], spans[row, 2]
-                importance = (
-                    1.0 if label else _sample_record(rows, bias, features, span, record_counts[0], weight_scale)
-                )
+                seed, importance = _compute_seed(workspace, ngram_workspace, row), 1.0
+                if not label:
+                    importance = _sample_record(
+                        rows, bias, workspace, ngram_workspace, row, seed, record_counts[0], weight_scale
+                    )
                 if not importance:
                     continue
-                _train_record(rows, bias, features, values, span, label, importance, weight_scale)
-                for position in range(span[0], 0 if marks_all_rows else span[2]):
+                words_end, end = list_text_features(workspace, ngram_workspace, row, features)
+                _train_record(rows, bias, features, values, words_end, end, seed, label, importance, weight_scale)
+                for position in range(0 if marks_all_rows else end):
                     mark_row(changed_rows, features[position])
             first_row += text_count
 

@@ -1,14 +1,15 @@
-"""The steps of training `subword` version 2, each for the LANE_COUNT feature indexes at `features_address`.
+"""The steps of training `subword` version 2, on vectors of LANE_COUNT feature indexes.
 
 A row is an int32. Its high 16 bits are the feature's weight, and its low 16 bits the feature's count.
 `values_address` has the rows of those features between the steps. `words_end` is the position, relative to the first
-lane, at which the words end and the 5-grams start.
+index, at which the words end and the 5-grams start. A lane's sum fits int32 for texts of up to 500,000 features.
 """
 
 # mypy: disable-error-code="no-untyped-def, no-untyped-call, untyped-decorator"
 
 from llvmlite import ir
 from numba import float32, int64, types
+from numba.core import cgutils
 
 from expunge.models.kernels.arithmetic import INVERSE_ROOT_BITS
 from expunge.models.kernels.intrinsics import define_intrinsic, load_value, store_value
@@ -43,26 +44,54 @@ def _compute_value_shifts(builder, words_end):
     return Lanes(builder, list(range(LANE_COUNT))).compare("<", words_end)
 
 
-@define_intrinsic(int64(int64, int64, int64))
-def sum_rows(builder, rows_address, features_address, words_end):
-    """Return the sum of weights times values, including those of repeated features."""
+def _add_lanes(builder, sums_pointer, lanes):
+    builder.store((lanes + builder.load(sums_pointer)).value, sums_pointer)
+
+
+def _iterate_vectors(builder, count):
+    """Emit a loop over `count` features. Yield the position of each vector, and its offset in bytes."""
+    with cgutils.for_range_slice(builder, _INT64(0), count, _INT64(LANE_COUNT)) as (position, _):
+        yield position, builder.mul(position, _INT64(4))
+
+
+def _load_rows(builder, rows_address, features_address, replacement=None):
+    """A gather instruction is no faster, because the misses of the L1 cache are the limit."""
     vector = INTEGER_LANES(None)
     for lane, address in _iterate_row_addresses(builder, rows_address, features_address, range(LANE_COUNT)):
         vector = builder.insert_element(vector, load_value(builder, address, INT32), INT32(lane))
-    return (Lanes(builder, vector) >> 16 << _compute_value_shifts(builder, words_end)).sum_lanes()
+        if replacement is not None:
+            store_value(builder, address, INT32(replacement))
+    return Lanes(builder, vector)
 
 
-@define_intrinsic(types.UniTuple(int64, 2)(int64, int64, int64, int64))
-def take_rows(builder, rows_address, features_address, values_address, words_end):
-    """Move the rows to `values_address`. Return the new features' sum of weights times values, and their number."""
-    vector = INTEGER_LANES(None)
-    for lane, address in _iterate_row_addresses(builder, rows_address, features_address, range(LANE_COUNT)):
-        vector = builder.insert_element(vector, load_value(builder, address, INT32), INT32(lane))
-        store_value(builder, address, INT32(_VISITED_ROW))
-    values = Lanes(builder, vector)
-    values.store(values_address)
-    terms = values >> 16 << _compute_value_shifts(builder, words_end)
-    return terms.sum_lanes(), values.compare("!=", _VISITED_ROW).sum_lanes()
+@define_intrinsic(int64(int64, int64, int64, int64, int64))
+def sum_rows(builder, rows_address, words_address, word_count, ngrams_address, ngram_count):
+    """Return the sum of weights times values of all features of a text, including repeated ones.
+
+    Each list of indexes must be followed by LANE_COUNT valid ones.
+    """
+    sums = cgutils.alloca_once_value(builder, INTEGER_LANES(0))
+    for address, count, shift in ((words_address, word_count, 1), (ngrams_address, ngram_count, 0)):
+        for position, offset in _iterate_vectors(builder, count):
+            rows = _load_rows(builder, rows_address, builder.add(address, offset))
+            is_used = Lanes(builder, list(range(LANE_COUNT))).compare("<", builder.sub(count, position))
+            _add_lanes(builder, sums, (rows >> 16 << shift) * is_used)
+    return Lanes(builder, builder.load(sums)).sum_lanes()
+
+
+@define_intrinsic(types.UniTuple(int64, 2)(int64, int64, int64, int64, int64))
+def take_rows(builder, rows_address, features_address, values_address, words_end, end):
+    """Move the rows of all `end` features of a text to `values_address`.
+
+    Return the distinct features' sum of weights times values, and their number.
+    """
+    sums, counts = (cgutils.alloca_once_value(builder, INTEGER_LANES(0)) for _ in range(2))
+    for position, offset in _iterate_vectors(builder, end):
+        values = _load_rows(builder, rows_address, builder.add(features_address, offset), _VISITED_ROW)
+        values.store(builder.add(values_address, offset))
+        _add_lanes(builder, sums, values >> 16 << _compute_value_shifts(builder, builder.sub(words_end, position)))
+        _add_lanes(builder, counts, values.compare("!=", _VISITED_ROW))
+    return tuple(Lanes(builder, builder.load(pointer)).sum_lanes() for pointer in (sums, counts))
 
 
 @define_intrinsic(types.none(int64, int64, int64, float32, int64, int64))

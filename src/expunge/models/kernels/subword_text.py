@@ -1,47 +1,37 @@
-"""The features of `subword`: the words, word pairs and byte 5-grams of a text's canonical form.
+"""The features of `subword`: the words, word pairs and byte 5-grams of a text's canonical form (`canonical_form`).
 
-The canonical form is the text's tokens (see `text`) with one space around each, except that consecutive tokens of one
-letter are joined, up to a gap that is wider than the one before it. Lookalikes are replaced by their letters.
-Both `FR33 m.o.n.e.y!` and `f r e e  m o n e y` become ` free money `.
-
-Version 2 has no word pairs, and does not change a word of only digits and dollar signs (`keeps_numbers`).
+Version 2 has no word pairs, and keeps numbers.
 """
 
 # mypy: disable-error-code="no-untyped-def, no-untyped-call, untyped-decorator"
 
 import numpy as np
 from llvmlite import ir
-from numba import boolean, int64, types
+from numba import int64, types, uint64
 
 from expunge.models.base import Array
+from expunge.models.kernels.canonical_form import NGRAM_WORKSPACE_TYPE, NgramWorkspace, canonicalize_block
 from expunge.models.kernels.compiler import compile_kernel, declare_input, declare_output, inline_kernel
 from expunge.models.kernels.intrinsics import (
-    DOLLAR_BYTE,
-    FOLD_SIZE,
-    NUMBER_LOOKALIKES,
-    TOKEN_COPY_SIZE,
-    copy_token_chunk,
     count_trailing_zeros,
     define_intrinsic,
-    find_number_bytes,
     load_value,
-    replace_all_lookalikes,
-    replace_letter_lookalikes,
+    prefetch_address,
+    shuffle_vectors,
+    store_value,
 )
 from expunge.models.kernels.lanes import INT32, INTEGER_LANES, LANE_COUNT, Lanes, copy_lanes, fill_lanes
 from expunge.models.kernels.text import (
+    HIGH_MULTIPLIER,
     INDEX_BITS,
     INDEX_SHIFT,
+    LOW_MULTIPLIER,
     MAX_BLOCK_TEXTS,
-    SPACE,
     START_MASK,
     TEXT_ARGUMENTS,
     WORKSPACE_TYPE,
     Workspace,
-    copy_texts,
-    count_edges_before,
     create_workspace,
-    find_edges,
     get_address,
     hash_token,
     hash_tokens,
@@ -52,65 +42,57 @@ _FIRST_MULTIPLIER = 0x9E3779B1
 _SECOND_MULTIPLIER = 0x85EBCA6B
 # Loops over a text write this many indexes at a time, so that their iteration counts are predictable.
 _STEP_SIZE = 4 * LANE_COUNT
-_FIRST_LEAD_BYTE = 0xC2
-# The replacement of each byte of a number in a word, and 0 for every other byte.
-_NUMBER_LETTERS = np.zeros(256, np.uint8)
-_NUMBER_LETTERS[[*b"0123456789", DOLLAR_BYTE]] = [ord(NUMBER_LOOKALIKES.get(key, key)) for key in "0123456789$"]
-
-# The results `ngram_indexes` and `ngram_bounds`, and the buffer of the canonical form.
-NgramWorkspace = tuple[Array, Array, Array]
-_NGRAM_WORKSPACE_TYPE = types.Tuple(tuple(map(declare_output, (np.uint32, np.int64, np.uint8))))
+_WORD_LANE_COUNT = 8
+_INT64 = ir.IntType(64)
+_WORD_LANES = ir.VectorType(_INT64, _WORD_LANE_COUNT)
 
 
-@inline_kernel
-def _append_canonical_text(
-    buffer: Array, edges: Array, first_edge: int, end_edge: int, canonical: Array, position: int, edge_count: int
-) -> tuple[int, int]:
-    """Write the tokens `edges[first_edge:end_edge]` of `buffer` to `canonical`, after the space at `position`.
+@define_intrinsic(uint64(int64, int64, int64))
+def _hash_word_lanes(builder, canonical_address, spaces_address, target_address):
+    """Write the indexes of the _WORD_LANE_COUNT words that follow the spaces, as `hash_token` computes them.
 
-    Their new edges overwrite `edges` from `edge_count` <= `first_edge` on. Return the new `position` and `edge_count`.
+    Return a bit mask of the words of more than 16 bytes, whose indexes are wrong.
     """
-    word_start = position
-    # A letter joins the previous word if it starts at most `max_gap` bytes after `previous_end`.
-    previous_end, max_gap = int64(0), int64(-1)
-    for edge in range(first_edge, end_edge, 2):
-        start = int64(edges[np.uint64(edge)])
-        size = int64(edges[np.uint64(edge + 1)]) - start
-        # Greek and Cyrillic letters take two bytes. Longer characters, such as Chinese ones, stay separate tokens.
-        is_letter = size == 1 + int64(buffer[np.uint64(start)] >= _FIRST_LEAD_BYTE)
-        gap, previous_end = start - previous_end, start + size
-        is_joined = is_letter & (gap <= max_gap)
-        max_gap = gap if is_joined else len(buffer) if is_letter else -1
-        position += 1 - int64(is_joined)
-        edge_count -= 2 * int64(is_joined)
-        word_start = word_start if is_joined else position
-        source_address, target_address = int64(buffer.ctypes.data) + start, int64(canonical.ctypes.data) + position
-        copy_token_chunk(source_address, target_address)
-        copied_size = TOKEN_COPY_SIZE
-        while copied_size < size:
-            copy_token_chunk(source_address + copied_size, target_address + copied_size)
-            copied_size += TOKEN_COPY_SIZE
-        position += size
-        canonical[np.uint64(position)] = SPACE
-        edges[np.uint64(edge_count)] = word_start
-        edges[np.uint64(edge_count + 1)] = position
-        edge_count += 2
-    return position, edge_count
+    positions_type = ir.VectorType(INT32, _WORD_LANE_COUNT)
+    spaces, ends = (load_value(builder, spaces_address, positions_type, offset) for offset in (0, 4))
+    sizes = builder.sub(builder.zext(builder.sub(ends, spaces), _WORD_LANES), _WORD_LANES(1))
+    vectors = []
+    for lane in range(_WORD_LANE_COUNT):
+        space = builder.zext(load_value(builder, spaces_address, INT32, 4 * lane), _INT64)
+        vectors.append(load_value(builder, builder.add(canonical_address, space), ir.VectorType(_INT64, 2), 1))
+    while len(vectors) > 2:
+        pairs = zip(vectors[::2], vectors[1::2], strict=True)
+        vectors = [shuffle_vectors(builder, first, second, range(2 * first.type.count)) for first, second in pairs]
+
+    def load_half(half):
+        bit_counts = builder.shl(builder.sub(sizes, _WORD_LANES(8 * half)), _WORD_LANES(3))
+        is_empty = builder.icmp_signed("<", bit_counts, _WORD_LANES(0))
+        bit_counts = builder.select(is_empty, _WORD_LANES(0), bit_counts)
+        is_partial = builder.icmp_unsigned("<", bit_counts, _WORD_LANES(64))
+        cleared_bits = builder.select(is_partial, builder.shl(_WORD_LANES(-1), bit_counts), _WORD_LANES(0))
+        words = shuffle_vectors(builder, vectors[0], vectors[1], range(half, 2 * _WORD_LANE_COUNT, 2))
+        return builder.and_(words, builder.xor(cleared_bits, _WORD_LANES(-1)))
+
+    hashes = builder.mul(load_half(0), _WORD_LANES(int(LOW_MULTIPLIER)))
+    hashes = builder.xor(builder.xor(hashes, builder.lshr(hashes, _WORD_LANES(32))), load_half(1))
+    hashes = builder.lshr(builder.mul(hashes, _WORD_LANES(int(HIGH_MULTIPLIER))), _WORD_LANES(int(INDEX_SHIFT)))
+    store_value(builder, target_address, builder.trunc(hashes, positions_type))
+    is_long = builder.icmp_signed(">", sizes, _WORD_LANES(16))
+    return builder.zext(builder.bitcast(is_long, ir.IntType(_WORD_LANE_COUNT)), _INT64)
 
 
 @inline_kernel
-def _replace_numbers_in_words(canonical: Array, size: int) -> None:
-    """Replace the lookalikes in each run of digits and dollar signs that is not a whole word."""
-    position = 0
-    while position < size:
-        mask = find_number_bytes(int64(canonical.ctypes.data) + position)
-        start = position = position + count_trailing_zeros(mask)
-        if mask and start < size:
-            while _NUMBER_LETTERS[canonical[np.uint64(position)]]:
-                position += 1
-            if canonical[np.uint64(start - 1)] != SPACE or canonical[np.uint64(position)] != SPACE:
-                for index in range(start, position):
-                    canonical[np.uint64(index)] = _NUMBER_LETTERS[canonical[np.uint64(index)]]
+def _hash_words(canonical: Array, spaces: Array, word_count: int, indexes: Array, next_block_address: int) -> None:
+    fill_lanes(get_address(spaces, word_count), spaces[word_count])
+    for first_word in range(0, word_count, _WORD_LANE_COUNT):
+        # The hardware prefetcher stops between blocks, so this step, which only computes, fetches the next one.
+        prefetch_address(next_block_address + spaces[np.uint64(first_word)])
+        addresses = get_address(spaces, first_word), get_address(indexes, first_word)
+        long_words = _hash_word_lanes(get_address(canonical, 0), *addresses)
+        while long_words:
+            word = first_word + count_trailing_zeros(long_words)
+            indexes[word] = hash_token(canonical, int64(spaces[word]) + 1, int64(spaces[word + 1])) >> INDEX_SHIFT
+            long_words &= long_words - np.uint64(1)
 
 
 @define_intrinsic(types.none(int64, int64))
@@ -118,7 +100,7 @@ def _hash_ngram_lanes(builder, source_address, target_address):
     """Write the indexes of the 5-grams that start at LANE_COUNT consecutive bytes."""
     chunk = load_value(builder, source_address, ir.VectorType(ir.IntType(8), 2 * LANE_COUNT))
     positions = [lane + offset for lane in range(LANE_COUNT) for offset in range(_NGRAM_SIZE - 1)]
-    prefixes = builder.shuffle_vector(chunk, chunk, ir.VectorType(INT32, len(positions))(positions))
+    prefixes = shuffle_vectors(builder, chunk, chunk, positions)
     last_bytes = load_value(builder, source_address, ir.VectorType(ir.IntType(8), LANE_COUNT), _NGRAM_SIZE - 1)
     hashes = Lanes(builder, builder.bitcast(prefixes, INTEGER_LANES)) * _FIRST_MULTIPLIER
     hashes ^= hashes.shift_right_unsigned(15) ^ builder.zext(last_bytes, INTEGER_LANES)
@@ -149,40 +131,7 @@ def create_subword_workspaces(offsets: Array) -> tuple[Workspace, NgramWorkspace
     return workspace, (np.empty(index_capacity, np.uint32), np.empty_like(workspace[1]), np.empty_like(workspace[2]))
 
 
-@compile_kernel((*TEXT_ARGUMENTS, boolean, int64, WORKSPACE_TYPE, _NGRAM_WORKSPACE_TYPE))
-def _canonicalize_block(
-    data: Array,
-    offsets: Array,
-    character_table: Array,
-    keeps_numbers: bool,
-    first_row: int,
-    workspace: Workspace,
-    ngram_workspace: NgramWorkspace,
-) -> int:
-    """Write a block's canonical forms, their words' edges, and the bounds of both. Return the number of texts."""
-    _, bounds, buffer, edges, edge_masks, edge_counts = workspace
-    _, ngram_bounds, canonical = ngram_workspace
-    text_count = copy_texts(data, offsets, first_row, character_table, buffer, bounds)
-    for start in range(0, bounds[text_count], FOLD_SIZE):
-        if keeps_numbers:
-            replace_letter_lookalikes(int64(buffer.ctypes.data) + start)
-        else:
-            replace_all_lookalikes(int64(buffer.ctypes.data) + start)
-    find_edges(buffer, bounds[text_count], edges, edge_masks, edge_counts)
-    canonical[0] = SPACE
-    ngram_bounds[0] = first_edge = position = edge_count = int64(0)
-    for row in range(text_count):
-        end_edge = count_edges_before(bounds[row + 1], edge_masks, edge_counts)
-        position, edge_count = _append_canonical_text(
-            buffer, edges, first_edge, end_edge, canonical, position, edge_count
-        )
-        bounds[row + 1], ngram_bounds[row + 1], first_edge = edge_count, position, end_edge
-    if keeps_numbers:
-        _replace_numbers_in_words(canonical, position)
-    return text_count
-
-
-@compile_kernel((*TEXT_ARGUMENTS, int64, WORKSPACE_TYPE, _NGRAM_WORKSPACE_TYPE))
+@compile_kernel((*TEXT_ARGUMENTS, int64, WORKSPACE_TYPE, NGRAM_WORKSPACE_TYPE))
 def featurize_subword_block(
     data: Array,
     offsets: Array,
@@ -192,9 +141,14 @@ def featurize_subword_block(
     ngram_workspace: NgramWorkspace,
 ) -> int:
     """Version 1: like `featurize_block`, and write the 5-grams, which `get_ngram_range` finds in `ngram_indexes`."""
-    text_count = _canonicalize_block(data, offsets, character_table, False, first_row, workspace, ngram_workspace)
+    text_count = canonicalize_block(data, offsets, character_table, False, first_row, workspace, ngram_workspace)
     indexes, bounds, _, edges = workspace[:4]
     ngram_indexes, ngram_bounds, canonical = ngram_workspace
+    # `hash_tokens` takes two edges for each word.
+    for word in range(bounds[text_count] - 1, -1, -1):
+        edges[2 * word], edges[2 * word + 1] = edges[word] + 1, edges[word + 1]
+    for row in range(text_count + 1):
+        bounds[row] *= 2
     hash_tokens(canonical, edges, bounds[text_count], indexes, get_address(data, offsets[first_row + text_count]))
     for row in range(text_count):
         indexes[bounds[row] + 1] = indexes[bounds[row]] ^ START_MASK
@@ -202,7 +156,52 @@ def featurize_subword_block(
     return text_count
 
 
-@compile_kernel((*TEXT_ARGUMENTS, int64, WORKSPACE_TYPE, _NGRAM_WORKSPACE_TYPE, declare_output(np.int64, 2)))
+@compile_kernel((*TEXT_ARGUMENTS, int64, WORKSPACE_TYPE, NGRAM_WORKSPACE_TYPE))
+def hash_block_features(
+    data: Array,
+    offsets: Array,
+    character_table: Array,
+    first_row: int,
+    workspace: Workspace,
+    ngram_workspace: NgramWorkspace,
+) -> int:
+    """Version 2: hash a block of texts, and return their number.
+
+    Text `first_row + i` has the words `indexes[bounds[i]:bounds[i + 1]]`. `get_ngram_range` finds its 5-grams.
+    """
+    text_count = canonicalize_block(data, offsets, character_table, True, first_row, workspace, ngram_workspace)
+    indexes, bounds, _, edges = workspace[:4]
+    ngram_indexes, ngram_bounds, canonical = ngram_workspace
+    _hash_words(canonical, edges, bounds[text_count], indexes, get_address(data, offsets[first_row + text_count]))
+    _hash_ngrams(canonical, 0, ngram_bounds[text_count], ngram_indexes, 0)
+    return text_count
+
+
+@inline_kernel
+def _copy_indexes(source: Array, start: int, end: int, target: Array, position: int, step_size: int) -> int:
+    """Copy `source[start:end]` and a surplus to `position`, and return the position after them."""
+    offset = 0
+    while offset < end - start:
+        for lane in range(0, step_size, LANE_COUNT):
+            copy_lanes(get_address(source, start + offset + lane), get_address(target, position + offset + lane))
+        offset += step_size
+    return position + end - start
+
+
+@inline_kernel
+def list_text_features(
+    workspace: Workspace, ngram_workspace: NgramWorkspace, row: int, features: Array
+) -> tuple[int, int]:
+    """Copy one text of `hash_block_features`, as `list_block_features` lists it. Return `words_end` and `end`."""
+    indexes, bounds = workspace[:2]
+    ngram_start, ngram_end = get_ngram_range(ngram_workspace[1], row)
+    words_end = _copy_indexes(indexes, bounds[row], bounds[row + 1], features, 0, 2 * LANE_COUNT)
+    end = _copy_indexes(ngram_workspace[0], ngram_start, ngram_end, features, words_end, 2 * _STEP_SIZE)
+    fill_lanes(get_address(features, end), indexes[np.uint64(bounds[row])])
+    return words_end, end
+
+
+@compile_kernel((*TEXT_ARGUMENTS, int64, WORKSPACE_TYPE, NGRAM_WORKSPACE_TYPE, declare_output(np.int64, 2)))
 def list_block_features(
     data: Array,
     offsets: Array,
@@ -217,22 +216,17 @@ def list_block_features(
     Row `i` of `spans` is `(start, words_end, end)`: text `first_row + i` has its words from `start` on, and its 5-grams
     from `words_end` on. Copies of its first feature pad it to a multiple of LANE_COUNT.
     """
-    text_count = _canonicalize_block(data, offsets, character_table, True, first_row, workspace, ngram_workspace)
+    text_count = canonicalize_block(data, offsets, character_table, True, first_row, workspace, ngram_workspace)
     indexes, bounds, _, edges = workspace[:4]
     features, ngram_bounds, canonical = ngram_workspace
-    next_block_address = get_address(data, offsets[first_row + text_count])
-    for token in range(bounds[text_count] // 2):
-        indexes[np.uint64(token)] = hash_token(canonical, edges, token, next_block_address) >> INDEX_SHIFT
+    _hash_words(canonical, edges, bounds[text_count], indexes, get_address(data, offsets[first_row + text_count]))
     start = 0
     for row in range(text_count):
-        source, words_end = bounds[row] >> 1, start + (bounds[row + 1] - bounds[row] >> 1)
-        for offset in range(0, words_end - start, 2 * LANE_COUNT):
-            for lane in (0, LANE_COUNT):
-                copy_lanes(get_address(indexes, source + offset + lane), get_address(features, start + offset + lane))
+        words_end = _copy_indexes(indexes, bounds[row], bounds[row + 1], features, start, 2 * LANE_COUNT)
         ngram_start, ngram_end = get_ngram_range(ngram_bounds, row)
         _hash_ngrams(canonical, ngram_start, ngram_end, features, words_end)
         end = words_end + ngram_end - ngram_start
-        fill_lanes(get_address(features, end), indexes[np.uint64(source)])
+        fill_lanes(get_address(features, end), indexes[np.uint64(bounds[row])])
         spans[row, 0], spans[row, 1], spans[row, 2] = start, words_end, end
         start = end + LANE_COUNT - 1 & -LANE_COUNT
     return text_count

@@ -16,14 +16,16 @@ from expunge.models.kernels.compiler import compile_kernel, declare_input, decla
 from expunge.models.kernels.intrinsics import (
     COPY_SIZE,
     FOLD_SIZE,
+    SPACE,
     copy_chunk,
     count_leading_zeros,
     count_set_bits,
     fold_chunk,
+    get_item_size,
     load_uint64,
     prefetch_address,
+    store_bit_positions,
     store_uint64,
-    store_widened_bytes,
 )
 
 INDEX_BITS = 18
@@ -35,16 +37,13 @@ _BLOCK_SIZE = 4096
 MAX_BLOCK_TEXTS = 128
 # Folding and the spaces around a standalone character make a text at most this many times longer.
 _MAX_GROWTH = 3
-SPACE = 0x20
-_LOW_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
-_HIGH_MULTIPLIER = np.uint64(0xBF58476D1CE4E5B9)
+LOW_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
+HIGH_MULTIPLIER = np.uint64(0xBF58476D1CE4E5B9)
 _PAIR_MULTIPLIER = np.uint64(0x94D049BB133111EB)
 INDEX_SHIFT = np.uint64(64 - INDEX_BITS)
 START_MASK = np.uint32(0x2B5A7)
 # Row `size` selects the first `size` bytes of a 16-byte chunk.
 _CHUNK_MASKS = np.frombuffer(b"".join((b"\xff" * size).ljust(16, b"\0") for size in range(17)), "<u8").reshape(17, 2)
-# Entry `byte` has the position of each of its set bits, one in each byte.
-_BIT_POSITIONS = np.array([bytes(bit for bit in range(8) if byte >> bit & 1) for byte in range(256)], "S8").view("<u8")
 
 # The arguments `data`, `offsets` and `character_table`.
 TEXT_ARGUMENTS = (declare_input(np.uint8), declare_input(np.int64), declare_input(np.uint64))
@@ -58,7 +57,7 @@ WORKSPACE_TYPE = types.Tuple(
 
 @inline_kernel
 def get_address(array: Array, index: int) -> int:
-    return int(int64(array.ctypes.data) + array.itemsize * index)
+    return int(int64(array.ctypes.data) + get_item_size(array) * index)
 
 
 @inline_kernel
@@ -132,11 +131,8 @@ def find_edges(buffer: Array, size: int, edges: Array, edge_masks: Array, edge_c
         carry = token_mask >> np.uint64(FOLD_SIZE - 1)
         edge_masks[chunk] = mask
         edge_counts[chunk] = edge_count
-        # A fixed number of writes is predictable. The next ones overwrite the surplus.
-        for bit in range(0, FOLD_SIZE, 8):
-            byte = mask >> np.uint64(bit) & np.uint64(0xFF)
-            store_widened_bytes(get_address(edges, edge_count), _BIT_POSITIONS[byte], np.uint32(position + bit))
-            edge_count += count_set_bits(byte)
+        store_bit_positions(get_address(edges, edge_count), mask, np.uint32(position))
+        edge_count += count_set_bits(mask)
     return edge_count
 
 
@@ -147,11 +143,8 @@ def count_edges_before(position: int, edge_masks: Array, edge_counts: Array) -> 
 
 
 @inline_kernel
-def hash_token(buffer: Array, edges: Array, token: int, next_block_address: int) -> np.uint64:
+def hash_token(buffer: Array, start: int, end: int) -> np.uint64:
     address = int64(buffer.ctypes.data)
-    start, end = int64(edges[np.uint64(2 * token)]), int64(edges[np.uint64(2 * token + 1)])
-    # The hardware prefetcher stops between blocks, so this step, which only computes, fetches the next one.
-    prefetch_address(next_block_address + start)
     token_hash = np.uint64(0)
     while end - start > 16:
         token_hash = _hash_chunk(token_hash, address + start, int64(16))
@@ -163,7 +156,10 @@ def hash_token(buffer: Array, edges: Array, token: int, next_block_address: int)
 def hash_tokens(buffer: Array, edges: Array, edge_count: int, indexes: Array, next_block_address: int) -> None:
     previous_hash = np.uint64(0)
     for token in range(edge_count // 2):
-        token_hash = hash_token(buffer, edges, token, next_block_address)
+        start, end = int64(edges[np.uint64(2 * token)]), int64(edges[np.uint64(2 * token + 1)])
+        # The hardware prefetcher stops between blocks, so this step, which only computes, fetches the next one.
+        prefetch_address(next_block_address + start)
+        token_hash = hash_token(buffer, start, end)
         indexes[np.uint64(2 * token)] = token_hash >> INDEX_SHIFT
         indexes[np.uint64(2 * token + 1)] = (previous_hash * _PAIR_MULTIPLIER + token_hash) >> INDEX_SHIFT
         previous_hash = token_hash
@@ -171,9 +167,9 @@ def hash_tokens(buffer: Array, edges: Array, edge_count: int, indexes: Array, ne
 
 @inline_kernel
 def _hash_chunk(state: np.uint64, address: int, size: int) -> np.uint64:
-    state = (state ^ load_uint64(address) & _CHUNK_MASKS[np.uint64(size), 0]) * _LOW_MULTIPLIER
+    state = (state ^ load_uint64(address) & _CHUNK_MASKS[np.uint64(size), 0]) * LOW_MULTIPLIER
     state ^= state >> np.uint64(32)
-    return np.uint64((state ^ load_uint64(address + 8) & _CHUNK_MASKS[np.uint64(size), 1]) * _HIGH_MULTIPLIER)
+    return np.uint64((state ^ load_uint64(address + 8) & _CHUNK_MASKS[np.uint64(size), 1]) * HIGH_MULTIPLIER)
 
 
 @compile_kernel((declare_input(np.int64),), allocates=True)
