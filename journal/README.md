@@ -82,6 +82,8 @@ before the split into subpackages.
 - [The data path of a job](decisions/job-data-path.md)
 - [Reduce first, then broadcast](decisions/sum-distribution.md)
 - [Sums in stripes, without a root](decisions/striped-sums.md)
+- [Changed models travel through trees](decisions/changed-models-through-trees.md)
+- [Whole sums in rows of nodes](decisions/sums-in-rows.md)
 - [Adopting jobs, and slow nodes](decisions/job-adoption.md)
 - [Where new records wait, and what a purge waits for](decisions/ingest-placement.md)
 - [Scheduling a wave that lasts seconds](decisions/short-waves.md)

@@ -7,6 +7,8 @@ import pytest
 from msgspec.structs import replace
 
 from expunge.config import ClusterConfig, EnsembleConfig
+from expunge.services.predictor import sum_loader
+from expunge.services.reducer.known_voters import KnownVoters
 from tests.support.fake_serving import FakeControlPlane, create_config, start_predictor
 from tests.support.waiting import wait_until_async
 
@@ -104,3 +106,45 @@ async def test_small_announcement_is_loaded_beside_an_earlier_group(tmp_path, pl
         del plane.objects[models[6].key]
         version = plane.commit_version({6: models[6]})
         await wait_until_async(lambda: plane.confirmed_version == version)
+
+
+async def test_fence_and_retrained_model_take_no_sum(tmp_path, plane):
+    async with start_predictor(tmp_path, plane=plane) as running:
+        await check_version(running, {3: None})
+        await check_version(running, {3: plane.create_model(103), 4: plane.create_model(104)})
+        assert len(plane.reducers.requests) == 1
+
+
+async def test_group_is_named_by_its_changes_until_the_reducer_restarts(tmp_path, plane):
+    plane.commit_version({index: plane.create_model(index) for index in range(12, 16)})
+    async with start_predictor(tmp_path, plane=plane) as running:
+        await check_version(running, {index: plane.create_model(100 + index) for index in range(5)})
+        plane.reducers.known_voters = KnownVoters()
+        await check_version(running, {index: plane.create_model(200 + index) for index in range(5)})
+        assert [len(request.voters.added) for request in plane.reducers.requests] == [16, 5, 5, 16]
+
+
+async def test_fence_overtakes_superseded_versions_and_cancels_their_loads(tmp_path, plane):
+    async with start_predictor(tmp_path, plane=plane) as running:
+        served_voters, loader = dict(plane.voters), running.predictor._loader._loaders[0]
+        for request_count in (2, 3):
+            changes = {index: plane.create_model(100 * request_count + index) for index in range(6)}
+            plane.map_gates[changes[0].key] = asyncio.Event()
+            plane.commit_version(changes, is_active=False)
+            await wait_until_async(lambda count=request_count: len(plane.reducers.requests) == count)
+        await check_version(running, served_voters | {9: None})
+        assert not loader._running_loads
+
+
+async def test_fence_of_a_group_in_progress_starts_no_second_sum(tmp_path, plane, monkeypatch):
+    monkeypatch.setattr(sum_loader, "CHANGE_TIMEOUT_SECONDS", 600)
+    async with start_predictor(tmp_path, plane=plane) as running:
+        changes = {index: plane.create_model(100 + index) for index in range(6)}
+        gate = plane.map_gates[changes[0].key] = asyncio.Event()
+        plane.commit_version(changes, is_active=False)
+        await wait_until_async(lambda: len(plane.reducers.requests) == 2)
+        version = plane.commit_version({9: None})
+        await wait_until_async(lambda: running.predictor._loader.get_known_version() == version)
+        gate.set()
+        await check_version(running, {})
+        assert len(plane.reducers.requests) == 2

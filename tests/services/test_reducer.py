@@ -29,12 +29,12 @@ from expunge.models.registry import load_model
 from expunge.models.weights import encode_weights
 from expunge.protocol import ShardReferences
 from expunge.services import model_reads
-from expunge.services.reducer import server, sum_service
+from expunge.services.reducer import model_relay, server, sum_service
+from expunge.services.reducer.partial_sums import PartialSums
 from expunge.services.reducer.server import Reducer
-from expunge.services.reducer.sum_service import SumService
 from expunge.services.sums import reducer_client
-from expunge.services.sums.protocol import GetSum, SumModels
-from expunge.services.sums.stripes import StripeLayout, encode_stripe
+from expunge.services.sums.protocol import GetModelPiece, GetSum, SumModels, VoterDelta
+from expunge.services.sums.stripes import StripeLayout, add_voter_checksums, encode_stripe
 from expunge.storage.objects.client import ObjectClient
 from expunge.transport import rpc
 from expunge.transport.rpc import BulkRequest, RpcPool
@@ -42,7 +42,8 @@ from tests.support.store_cluster import run_store_cluster
 from tests.support.waiting import wait_until_async
 
 SPECIFICATION = Config(ensemble=EnsembleConfig()).get_specification()
-LAYOUT = StripeLayout(create_ensemble(SPECIFICATION).fusion)
+FUSION = create_ensemble(SPECIFICATION).fusion
+LAYOUT = StripeLayout(FUSION)
 STORE_COUNT = 6
 SHARD_COUNT = 24
 
@@ -90,8 +91,14 @@ class Shards:
 
     async def get_sum(self, node_index, voters):
         node, voters = self.cluster.nodes[node_index], frozenset(voters)
-        stripes = await self.cluster.pool.call(node.host, node.get_port("reducer"), GetSum(voters), 60)
-        return LAYOUT.decode_sum(stripes, voters)
+        part = await self.cluster.pool.call(node.host, node.get_port("reducer"), GetSum(VoterDelta(added=voters)), 60)
+        accumulators = FUSION.create_accumulators()
+        LAYOUT.decode_part(part.stripes, 0, add_voter_checksums(voters), accumulators)
+        return accumulators
+
+    async def get_piece(self, node_index, voter):
+        node = self.cluster.nodes[node_index]
+        return await self.cluster.pool.call(node.host, node.get_port("reducer"), GetModelPiece(voter, 0, 0), 60)
 
     async def check_sums(self, faulty_index=None):
         """Every other running reducer must return the accumulators of an ensemble that is built from the weights."""
@@ -309,13 +316,13 @@ async def test_reducers_that_avoid_different_nodes_ask_for_the_same_partial_sums
     for index, pool in enumerate(shards.pools.values()):
         for offset in (1, 2):
             pool.peers.report_degraded(shards.cluster.nodes[(index + offset) % STORE_COUNT], "reducer")
-    voter_sets, compute_partial_sum = set(), SumService._compute_partial_sum
+    voter_sets, compute_sum = set(), PartialSums._compute_sum
 
-    async def record_voters(service, models, stripe_count):
-        voter_sets.add(frozenset(models))
-        return await compute_partial_sum(service, models, stripe_count)
+    async def record_voters(partial_sums, key):
+        voter_sets.add(key.voters)
+        return await compute_sum(partial_sums, key)
 
-    monkeypatch.setattr(SumService, "_compute_partial_sum", record_voters)
+    monkeypatch.setattr(PartialSums, "_compute_sum", record_voters)
     await shards.check_sums()
     assert sum(map(len, voter_sets)) == SHARD_COUNT
 
@@ -351,11 +358,12 @@ async def test_released_models_without_checksums_are_summed(shards):
 async def test_wrong_stripe_is_refused_although_it_matches_its_own_checksum(shards, monkeypatch, method_name):
     compute_stripe, wrong_stripe_ids = getattr(sum_service.SumService, method_name), []
 
-    async def compute_wrong_stripe(service, stripe_id):
+    async def compute_wrong_stripe(service, *arguments):
         if service._node_name != "node-3":
-            return await compute_stripe(service, stripe_id)
-        wrong_stripe_ids.append(stripe_id)
-        return encode_stripe(LAYOUT.split_sum(LAYOUT.zeros, stripe_id.count)[stripe_id.index], should_compress=True)
+            return await compute_stripe(service, *arguments)
+        index, count = (arguments[0].index, arguments[0].count) if method_name == "sum_models" else arguments[1:3]
+        wrong_stripe_ids.append(index)
+        return encode_stripe(LAYOUT.split_sum(LAYOUT.zeros, count)[index], should_compress=True)
 
     monkeypatch.setattr(sum_service.SumService, method_name, compute_wrong_stripe)
     await shards.check_sums(faulty_index=3)
@@ -391,6 +399,25 @@ async def test_reducer_sums_no_object_but_models(shards):
     voter = Voter(replace(shards.voters[0].reference, key="shard-0/1-segment"))
     with pytest.raises(ForbiddenError):
         await shards.get_sum(0, [voter])
+    with pytest.raises(ForbiddenError):
+        await shards.get_piece(0, voter)
+
+
+async def test_pieces_of_a_model_leave_the_memory_after_its_sweep(shards, monkeypatch):
+    voter = shards.voters.pop(0)
+    assert len({bytes(await shards.get_piece(index, voter)) for index in range(STORE_COUNT)}) == 1
+    monkeypatch.setattr(server, "MODEL_RETENTION_SECONDS", 0)
+    monkeypatch.setattr(model_relay, "RETENTION_SECONDS", 0)
+    await shards.sweep()
+
+    async def is_refused_everywhere():
+        calls = (shards.get_piece(index, voter) for index in range(STORE_COUNT))
+        results = await asyncio.gather(*calls, return_exceptions=True)
+        return all(isinstance(result, UnreadableModelsError) for result in results)
+
+    async with asyncio.timeout(60):
+        while not await is_refused_everywhere():
+            await asyncio.sleep(0.2)
 
 
 @pytest.mark.parametrize("stopped_indexes", [[], [2]], ids=["all_up", "one_down"])

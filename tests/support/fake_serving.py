@@ -5,7 +5,7 @@ import contextlib
 import json
 import math
 import socket
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Collection, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -30,7 +30,9 @@ from expunge.services.model_reads import ModelReader
 from expunge.services.predictor.batcher import WaitLimits
 from expunge.services.predictor.connections import HttpLimits
 from expunge.services.predictor.server import Predictor, compile_scoring_kernels
-from expunge.services.sums.protocol import GetSum
+from expunge.services.reducer.known_voters import KnownVoters
+from expunge.services.sums.model_pieces import get_piece_range
+from expunge.services.sums.protocol import GetModelPiece, GetSum, SumPart
 from expunge.services.sums.stripes import StripeLayout, encode_stripe
 from expunge.storage.objects.interface import compute_digest
 from expunge.transport.rpc import Ping, RpcPool
@@ -65,21 +67,34 @@ class FakeReducers(RpcPool):
     def __init__(self, plane: "FakeControlPlane") -> None:
         super().__init__("internal", None)
         self.requests: list[GetSum] = []
-        # The hosts whose sums are wrong.
+        self.piece_requests: list[GetModelPiece] = []
+        # The hosts whose sums and pieces are wrong.
         self.corrupt_hosts: set[str] = set()
+        self.known_voters = KnownVoters()
         self._plane = plane
 
     async def _send_request(self, host: str, port: int, request: Any, timeout_seconds: float) -> Any:
         if isinstance(request, Ping):
             return None
+        if isinstance(request, GetModelPiece):
+            self.piece_requests.append(request)
+            (model,) = await self._read_models([request.voter])
+            piece = bytearray(model[get_piece_range(request.voter.reference, request.index)])
+            piece[-1] ^= host in self.corrupt_hosts
+            return memoryview(piece)
         self.requests.append(request)
-        models: dict[formats.Voter, memoryview] = {}
-        await ModelReader(self._plane.map).read_missing_models(request.voters, models)
-        weights = dict(enumerate(map(decode_weights, models.values())))
+        named = self.known_voters.resolve_delta(request.voters)
+        weights = dict(enumerate(map(decode_weights, await self._read_models(named.voters))))
         ensemble: Any = create_ensemble(self._plane.specification).replace_voters(weights)
-        stripes = StripeLayout(ensemble.fusion).split_sum(ensemble.accumulators, 2)
+        layout = StripeLayout(ensemble.fusion)
+        stripes = layout.split_sum(ensemble.accumulators, 2 * layout.part_count)[2 * request.part_index :][:2]
         max(stripes[0].values.values(), key=len)[0] += host in self.corrupt_hosts
-        return [encode_stripe(stripe, should_compress=False) for stripe in stripes]
+        return SumPart(named.digest, [encode_stripe(stripe, should_compress=False) for stripe in stripes])
+
+    async def _read_models(self, voters: Collection[formats.Voter]) -> list[memoryview]:
+        models: dict[formats.Voter, memoryview] = {}
+        await ModelReader(self._plane.map).read_missing_models(voters, models)
+        return list(models.values())
 
 
 def create_pinned_catalog(specification) -> Catalog | None:

@@ -16,19 +16,24 @@ from expunge.models.fused_ensemble import Accumulators
 from expunge.models.kernels.fixed_point import compute_dot_product
 
 CHECKSUM_MODULUS = 2**61 - 1
+# Multipliers are generated in blocks of 1 MiB, of which 32 are cached.
+_BLOCK_SIZE = 2**18
+_CACHED_BLOCK_COUNT = 32
 
 
 def compute_checksum(accumulators: Accumulators) -> int:
-    checksums = (compute_range_checksum(name, array.size, slice(None), array) for name, array in accumulators.items())
-    return sum(checksums) % CHECKSUM_MODULUS
+    return sum(compute_range_checksum(name, 0, array) for name, array in accumulators.items()) % CHECKSUM_MODULUS
 
 
-def compute_range_checksum(accumulator_name: str, size: int, element_range: slice, values: Array) -> int:
-    """Return the checksum of an accumulator of `size` elements that has `values` in `element_range`, and else zeros."""
-    multipliers = _create_multipliers(accumulator_name, size)[element_range]
-    if values.size != multipliers.size:
-        raise ValueError(f"{accumulator_name}: {values.size=}, {multipliers.size=}")
-    return compute_dot_product(values.ravel(), multipliers) % CHECKSUM_MODULUS
+def compute_range_checksum(accumulator_name: str, start: int, values: Array) -> int:
+    """Return the checksum of an accumulator that has `values` from the flat index `start`, and else zeros."""
+    checksum, values = 0, values.ravel()
+    while values.size:
+        block_index, offset = divmod(start, _BLOCK_SIZE)
+        multipliers = _create_multipliers(accumulator_name, block_index)[offset : offset + values.size]
+        checksum += compute_dot_product(values[: multipliers.size], multipliers)
+        start, values = start + multipliers.size, values[multipliers.size :]
+    return checksum % CHECKSUM_MODULUS
 
 
 def compute_voter_checksum(specification: TrainingSpecification, model: Model, weights: Weights) -> int | None:
@@ -40,8 +45,8 @@ def compute_voter_checksum(specification: TrainingSpecification, model: Model, w
     return compute_checksum(accumulators)
 
 
-@functools.cache
-def _create_multipliers(accumulator_name: str, count: int) -> Array:
+@functools.lru_cache(_CACHED_BLOCK_COUNT)
+def _create_multipliers(accumulator_name: str, block_index: int) -> Array:
     """Return odd values below 2^31. None is zero, so every element affects the checksum."""
-    random_values = np.frombuffer(blake3(accumulator_name.encode()).digest(4 * count), "<i4")
-    return np.asarray(random_values & 0x7FFFFFFF | 1)
+    random_bytes = blake3(accumulator_name.encode()).digest(4 * _BLOCK_SIZE, seek=4 * _BLOCK_SIZE * block_index)
+    return np.asarray(np.frombuffer(random_bytes, "<i4") & 0x7FFFFFFF | 1)

@@ -16,7 +16,11 @@ ScoreFunction = Callable[[Inputs], Array]
 
 
 class Fusion(Protocol):
-    """How voters are summed and the sums are scored. It holds no state, and several threads may call it at once."""
+    """How voters are summed and the sums are scored. It holds no state, and several threads may call it at once.
+
+    If its scoring functions hold no view of the accumulators, it may set the attribute `keeps_accumulators` to False. A
+    predictor then updates a large sum in place.
+    """
 
     def create_accumulators(self) -> Accumulators:
         """Return the accumulators of no voters, which are all zero."""
@@ -38,6 +42,7 @@ class SummedEnsemble:
     def __init__(self, fusion: Fusion, accumulators: Accumulators, voter_count: int) -> None:
         self.fusion = fusion
         self.accumulators = accumulators
+        self.sum_bytes = count_bytes(accumulators)
         self.voter_count = voter_count
         self._score_function = fusion.merge_accumulators(accumulators, voter_count) if voter_count else None
 
@@ -65,6 +70,10 @@ class FusedEnsemble(SummedEnsemble):
                 self.fusion.add_terms(accumulators, weights, 1)
                 voters[shard_index] = weights
         return type(self)(self.fusion, accumulators, voters)
+
+
+def count_bytes(accumulators: Accumulators) -> int:
+    return sum(array.nbytes for array in accumulators.values())
 
 
 def copy_accumulators(accumulators: Accumulators) -> Accumulators:

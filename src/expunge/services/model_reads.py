@@ -2,14 +2,16 @@
 
 import asyncio
 import contextlib
+import math
 import sys
-from collections.abc import Awaitable, Callable, Collection
+from collections.abc import Awaitable, Callable, Collection, Container
 from functools import partial
+from operator import itemgetter
 from typing import Generic, TypeVar
 
 from expunge.errors import ObjectUnavailableError, UnreadableModelsError
 from expunge.formats import ObjectReference, Voter
-from expunge.services.sums.result_cache import ResultCache
+from expunge.services.sums.result_cache import ByteLimit, ResultCache
 from expunge.transport.quorum import discard_peer_error
 
 Model = TypeVar("Model")
@@ -23,17 +25,34 @@ class ModelReader(Generic[Model]):
     An overload makes callers repeat their requests. If each repetition read its models again, it would never end.
     """
 
-    def __init__(self, read_model: Callable[[ObjectReference], Awaitable[Model]]) -> None:
+    def __init__(self, read_model: Callable[[ObjectReference], Awaitable[Model]], max_bytes: float = math.inf) -> None:
+        """The cached models stay within `max_bytes`, except for a single larger one."""
         self._read_model = read_model
         self._read_slots = asyncio.Semaphore(MAX_CONCURRENT_READ_COUNT)
-        self._models: ResultCache[Voter, Model] = ResultCache(sys.maxsize, sys.maxsize)
+        # Each model is stored with its size.
+        self._models: ResultCache[Voter, tuple[Model, int]] = ResultCache(
+            sys.maxsize, sys.maxsize, ByteLimit(max_bytes, itemgetter(1))
+        )
 
     def close(self) -> None:
         self._models.close()
 
-    def drop_idle_models(self, idle_seconds: float) -> None:
+    def drop_idle_models(self, idle_seconds: float, kept_voters: Container[Voter] = ()) -> None:
         for voter in self._models.list_idle_keys(idle_seconds):
-            self._models.drop_result(voter)
+            if voter not in kept_voters:
+                self._models.drop_result(voter)
+
+    def find_models(self, voters: Collection[Voter]) -> dict[Voter, Model]:
+        """Return those of the models of `voters` that are cached."""
+        return {voter: result[0] for voter in voters if (result := self._models.results.get(voter))}
+
+    async def get_model(self, voter: Voter) -> Model:
+        """Raises ObjectUnavailableError. A cancellation does not end the read, because a retry needs it too."""
+        if result := self._models.find_result(voter):
+            return result[0]
+        read = asyncio.create_task(self._models.get_result(voter, partial(self._read_in_slot, voter)))
+        read.add_done_callback(discard_peer_error)
+        return (await asyncio.shield(read))[0]
 
     async def read_missing_models(self, voters: Collection[Voter], models: dict[Voter, Model]) -> None:
         """Add the models of `voters` that `models` lacks.
@@ -46,14 +65,13 @@ class ModelReader(Generic[Model]):
             while queue:
                 voter = queue.pop()
                 with contextlib.suppress(ObjectUnavailableError):
-                    read = asyncio.create_task(self._models.get_result(voter, partial(self._read_in_slot, voter)))
-                    read.add_done_callback(discard_peer_error)
-                    models[voter] = await asyncio.shield(read)  # The next request probably needs the model too.
+                    models[voter] = await self.get_model(voter)
 
         await asyncio.gather(*(read_queued_models() for _ in range(min(len(queue), MAX_CONCURRENT_READ_COUNT))))
         if keys := [voter.reference.key for voter in voters if voter not in models]:
             raise UnreadableModelsError.from_keys(keys)
 
-    async def _read_in_slot(self, voter: Voter) -> Model:
+    async def _read_in_slot(self, voter: Voter) -> tuple[Model, int]:
         async with self._read_slots:
-            return await self._read_model(voter.reference)
+            self._models.reserve_bytes(voter.reference.size)
+            return await self._read_model(voter.reference), voter.reference.size

@@ -21,6 +21,7 @@ from expunge.errors import ExpungeError, InvalidInputError, UnavailableError, Un
 from expunge.formats import ClusterIdentity, Voter
 from expunge.models.base import Model
 from expunge.models.ensemble import ServedEnsemble, create_ensemble, create_fusion
+from expunge.models.fused_ensemble import SummedEnsemble
 from expunge.models.validation import create_probe_input
 from expunge.models.voter_ensemble import VoterEnsemble
 from expunge.models.weights import decode_weights, encode_weights
@@ -33,7 +34,7 @@ from expunge.services.predictor.model_loader import ModelLoader
 from expunge.services.predictor.plug_in_monitor import MonitoredEnsemble, PlugInMonitor
 from expunge.services.predictor.sum_loader import SumLoader
 from expunge.services.sums.reducer_client import ReducerClient
-from expunge.services.sums.result_cache import ResultCache
+from expunge.services.sums.result_cache import ByteLimit, ResultCache
 from expunge.storage.objects.interface import ObjectStore
 
 logger = logging.getLogger(__name__)
@@ -49,10 +50,14 @@ LOAD_RETRY_SECONDS = 0.1
 # What was loaded for an announcement is kept for this long, in which the leader commits it or never will.
 PREFETCH_RETENTION_SECONDS = 2.0
 MAX_CACHED_ENSEMBLE_COUNT = 4
-# A fence does not wait for the load of the preceding version. More loads would add to the overload that delays them.
+# For the sums of a fused ensemble. Ensembles that are not fused share their models.
+MAX_CACHED_SUM_BYTES = 256 * 1024**2
+# A fence does not wait for the load of the preceding version. More loads would add to the overload that delays them,
+# unless they are cheap: they only add or subtract a few models.
 MAX_CONCURRENT_VERSION_COUNT = 2
+MAX_CONCURRENT_CHEAP_VERSION_COUNT = 6
 # The others are an announced group, and an announcement of up to MAX_INDIVIDUAL_CHANGE_COUNT changes beside it.
-MAX_CONCURRENT_LOAD_COUNT = MAX_CONCURRENT_VERSION_COUNT + 2
+MAX_CONCURRENT_LOAD_COUNT = MAX_CONCURRENT_CHEAP_VERSION_COUNT + 2
 MAX_INDIVIDUAL_CHANGE_COUNT = 4
 
 
@@ -67,7 +72,7 @@ class LoaderResources(NamedTuple):
     leader: LeaderCaller
 
 
-@dataclass(slots=True)
+@dataclass(slots=True, eq=False)
 class _PendingVersion:
     version: CommittedVersion
     definition: EnsembleDefinition
@@ -80,9 +85,18 @@ class _PendingVersion:
 def compile_scoring_kernels(specification: TrainingSpecification, model: Model) -> None:
     """Add, score and drop an untrained model, so that no compilation stalls a request or a confirmation."""
     weights = decode_weights(encode_weights(model.export_weights(model.create_state())))
-    ensemble = create_ensemble(specification, model).replace_voters({0: weights})
-    ensemble.compute_scores(create_probe_input(specification.ensemble))
-    ensemble.replace_voters({0: weights}).replace_voters({0: None})
+    probe_input = create_probe_input(specification.ensemble)
+    if (fusion := create_fusion(specification, model)) is None:
+        create_ensemble(specification, model).replace_voters({0: weights}).compute_scores(probe_input)
+        return
+    # One set of accumulators serves every step, because those of a large model take much memory.
+    fusion.add_terms(accumulators := fusion.create_accumulators(), weights, 1)
+    fusion.merge_accumulators(accumulators, 1)(probe_input)
+    fusion.add_terms(accumulators, weights, -1)
+
+
+def _get_sum_bytes(ensemble: ServedEnsemble) -> int:
+    return ensemble.sum_bytes if isinstance(ensemble, SummedEnsemble) else 0
 
 
 class EnsembleLoader:
@@ -113,14 +127,14 @@ class EnsembleLoader:
         self._report_prefetch = report_prefetch
         self._report_failure = report_failure
         self._ensembles: ResultCache[ShardVoters, ServedEnsemble] = ResultCache(
-            MAX_CACHED_ENSEMBLE_COUNT, MAX_CONCURRENT_LOAD_COUNT
+            MAX_CACHED_ENSEMBLE_COUNT, MAX_CONCURRENT_LOAD_COUNT, ByteLimit(MAX_CACHED_SUM_BYTES, _get_sum_bytes)
         )
         self._latest = CommittedVersion(NO_VERSION)
         self._latest_voters: ShardVoters = frozenset()
         # The highest version that was loaded, and the highest whose load has succeeded or failed.
         self._loaded_version = self._ended_version = NO_VERSION
         self._pending_versions: dict[int, _PendingVersion] = {}
-        self._running_load_count = 0
+        self._running_loads: dict[_PendingVersion, asyncio.Task[None]] = {}
         # The number and the voters of the newest announcement whose load has not started.
         self._announcement: tuple[int, ShardVoters] | None = None
         self._announced_changes: Mapping[int, Voter | None] = {}
@@ -246,10 +260,24 @@ class EnsembleLoader:
             # Without a task, because each iteration of the event loop takes tens of milliseconds under overload.
             elif ensemble := self._ensembles.find_result(pending.voters):
                 self._finish_version(pending.version, ensemble)
-            elif self._running_load_count < MAX_CONCURRENT_VERSION_COUNT:
+            elif self._may_start_load(pending.voters):
                 pending.is_attempted = True
-                self._running_load_count += 1
-                self._resources.tasks.create_task(self._attempt_load(pending))
+                self._running_loads[pending] = self._resources.tasks.create_task(self._attempt_load(pending))
+
+    def _may_start_load(self, voters: ShardVoters) -> bool:
+        if (load_count := len(self._running_loads)) < MAX_CONCURRENT_VERSION_COUNT:
+            return True
+        return (
+            load_count < MAX_CONCURRENT_CHEAP_VERSION_COUNT
+            and isinstance(self._loader, SumLoader)
+            and self._loader.is_load_cheap(voter for _, voter in voters)
+        )
+
+    def _cancel_superseded_loads(self) -> None:
+        """An abandoned version may still become active, so its load continues until a later version is loaded."""
+        for pending in list(self._running_loads):
+            if (number := pending.version.version) < self._loaded_version and number not in self._pending_versions:
+                self._running_loads.pop(pending).cancel()
 
     async def _attempt_load(self, pending: _PendingVersion) -> None:
         number = pending.version.version
@@ -263,7 +291,8 @@ class EnsembleLoader:
                 self._ended_version = number
                 self.unreadable_keys = error.list_keys() if isinstance(error, UnreadableModelsError) else []
                 self._report_failure()
-        self._running_load_count -= 1
+        del self._running_loads[pending]
+        self._cancel_superseded_loads()
         self._start_loads()
         if self._pending_versions.get(number) is pending:
             await asyncio.sleep(LOAD_RETRY_SECONDS * min(pending.attempt_count, 10))

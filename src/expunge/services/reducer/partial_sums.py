@@ -1,31 +1,122 @@
 """Sums of the models that one reducer reads itself.
 
-A partial sum holds its models, because the next one subtracts a replaced model after the sweeper may have deleted it.
-They are copies and not mappings, so they keep no deleted file on the disk (P8).
+The models of a partial sum stay cached, because the next sum subtracts a replaced model after the sweeper may have
+deleted it. They are copies and not mappings, so they keep no deleted file on the disk (P8).
 """
 
-from collections.abc import Mapping
+import asyncio
+import contextlib
+import logging
+from collections.abc import Iterator, Mapping
 from typing import NamedTuple
 
+from expunge.control.replicas import REPLICA_COUNT
+from expunge.errors import UnavailableError, UnreadableModelsError
 from expunge.formats import Voter
 from expunge.models.fused_ensemble import Accumulators, Fusion, copy_accumulators
 from expunge.models.weights import Buffer, decode_weights
-from expunge.services.sums.protocol import VoterSet
+from expunge.services.model_reads import ModelReader
+from expunge.services.sums.protocol import StripeId, VoterSet
+from expunge.services.sums.result_cache import ByteLimit, ResultCache
+from expunge.services.sums.stripes import Stripe, StripeLayout, add_voter_checksums, run_arithmetic, verify_checksums
+
+logger = logging.getLogger(__name__)
+
+# Four versions, each of this node's models and of those of two nodes for which it is the substitute.
+MAX_CACHED_COUNT = 4 * REPLICA_COUNT
+MAX_RUNNING_COUNT = 16
+# For the cached sums, and again for those in progress.
+MAX_SUM_BYTES = 256 * 1024**2
+# A substitute alternates between two sums for each part, so it keeps two of any size.
+MIN_CACHED_COUNT = 2
+# The models that one sum holds at a time, beside the cache.
+MAX_BATCH_BYTES = 64 * 1024**2
 
 
 class PartialSum(NamedTuple):
-    models: Mapping[Voter, Buffer]
     accumulators: Accumulators
+    # Views of `accumulators`.
+    stripes: list[Stripe]
 
-    def count_changes(self, voters: VoterSet) -> int:
-        return len(voters.symmetric_difference(self.models))
+
+class PartialSums:
+    def __init__(self, fusion: Fusion, layout: StripeLayout, models: ModelReader[Buffer]) -> None:
+        self._fusion = fusion
+        self._layout = layout
+        self._models = models
+        # By the id of stripe 0.
+        self.cache: ResultCache[StripeId, PartialSum] = ResultCache(
+            MAX_CACHED_COUNT, MAX_RUNNING_COUNT, ByteLimit(MAX_SUM_BYTES, lambda _: layout.sum_bytes, MIN_CACHED_COUNT)
+        )
+        self._slots = asyncio.Semaphore(max(MAX_SUM_BYTES // max(layout.sum_bytes, 1), 1))
+
+    async def get_stripe(self, stripe_id: StripeId) -> Stripe:
+        key = StripeId(stripe_id.voters, 0, stripe_id.count)
+        return (await self.cache.get_result(key, lambda: self._compute_sum(key))).stripes[stripe_id.index]
+
+    async def _compute_sum(self, key: StripeId) -> PartialSum:
+        async with self._slots:
+            self.cache.reserve_bytes(self._layout.sum_bytes)
+            accumulators, added_voters = await self._subtract_from_nearest_sum(key.voters)
+            unreadable_voters: set[Voter] = set()
+            for batch in _split_batches(added_voters):
+                unreadable_voters |= await self._read_and_add_models(accumulators, batch)
+            readable_key = StripeId(key.voters - unreadable_voters, 0, key.count) if unreadable_voters else key
+            stripes = await run_arithmetic(self._layout.sum_bytes, self._layout.split_sum, accumulators, key.count)
+            self._verify_sum(stripes, readable_key.voters)
+            # After a failed read, the version without the unreadable models needs exactly this sum.
+            partial_sum = self.cache.store_result(readable_key, PartialSum(accumulators, stripes))
+        if unreadable_voters:
+            raise UnreadableModelsError.from_keys(voter.reference.key for voter in unreadable_voters)
+        return partial_sum
+
+    async def _subtract_from_nearest_sum(self, voters: VoterSet) -> tuple[Accumulators, VoterSet]:
+        """Return new accumulators that hold a subset of `voters`, and the voters that they lack."""
+        for key in sorted(self.cache.results, key=lambda key: len(key.voters ^ voters)):
+            if len(key.voters ^ voters) >= len(voters):
+                break
+            removed_models = self._models.find_models(removed_voters := key.voters - voters)
+            if len(removed_models) == len(removed_voters):
+                base = self.cache.results[key].accumulators
+                accumulators = await run_arithmetic(self._layout.sum_bytes, copy_accumulators, base)
+                await self._add_models(accumulators, removed_models, -1)
+                return accumulators, voters - key.voters
+        return self._fusion.create_accumulators(), voters
+
+    async def _read_and_add_models(self, accumulators: Accumulators, voters: list[Voter]) -> set[Voter]:
+        """Return the voters whose models cannot be read."""
+        models = self._models.find_models(voters)
+        with contextlib.suppress(UnreadableModelsError):
+            await self._models.read_missing_models(voters, models)
+        await self._add_models(accumulators, models, 1)
+        return set(voters) - models.keys()
+
+    async def _add_models(self, accumulators: Accumulators, models: Mapping[Voter, Buffer], sign: int) -> None:
+        def add_terms() -> None:
+            for model in models.values():
+                self._fusion.add_terms(accumulators, decode_weights(model), sign)
+
+        await run_arithmetic(len(models) * self._layout.sum_bytes, add_terms)
+
+    def _verify_sum(self, stripes: list[Stripe], voters: VoterSet) -> None:
+        try:
+            verify_checksums(stripes[0].checksums, add_voter_checksums(voters))
+        except UnavailableError as error:
+            logger.error("%s, although every model matched its digest", error)
+            for key in list(self.cache.results):  # This process's memory may be corrupt.
+                self.cache.drop_result(key)
+            raise
 
 
-def derive_sum(fusion: Fusion, base: PartialSum, models: Mapping[Voter, Buffer]) -> PartialSum:
-    """Return the sum of `models`, by subtracting and adding those in which `base` differs."""
-    accumulators = copy_accumulators(base.accumulators)
-    for voter in base.models.keys() - models.keys():
-        fusion.add_terms(accumulators, decode_weights(base.models[voter]), -1)
-    for voter in models.keys() - base.models.keys():
-        fusion.add_terms(accumulators, decode_weights(models[voter]), 1)
-    return PartialSum(models, accumulators)
+def _split_batches(voters: VoterSet) -> Iterator[list[Voter]]:
+    """Yield batches of at most MAX_BATCH_BYTES, or of one larger model."""
+    batch: list[Voter] = []
+    batch_bytes = 0
+    for voter in voters:
+        if batch and batch_bytes + voter.reference.size > MAX_BATCH_BYTES:
+            yield batch
+            batch, batch_bytes = [], 0
+        batch.append(voter)
+        batch_bytes += voter.reference.size
+    if batch:
+        yield batch

@@ -7,12 +7,13 @@ It is separate from the store process, whose event loop a wave or an import satu
 import asyncio
 import contextlib
 import gc
+from collections.abc import Iterable
 from typing import Any
 
 from expunge.catalog import MAX_ENSEMBLE_COUNT, EnsembleDefinition, create_default_catalog, get_ensemble_id
 from expunge.config import NodeConfig, ProcessSettings
 from expunge.errors import ExpungeError, ForbiddenError, InvalidInputError, UnavailableError
-from expunge.formats import ClusterIdentity, is_model_key, parse_object_key, parse_shard_group
+from expunge.formats import ClusterIdentity, Voter, is_model_key, parse_object_key, parse_shard_group
 from expunge.models.ensemble import create_fusion
 from expunge.models.fused_ensemble import Fusion
 from expunge.models.weights import Buffer
@@ -23,15 +24,17 @@ from expunge.services.model_reads import ModelReader
 from expunge.services.node_ledger import EntryCache, NodeLedger, ReadCachedAncestors
 from expunge.services.plug_ins.trial import try_unpromoted_plug_in
 from expunge.services.reducer.known_voters import KnownVoters
+from expunge.services.reducer.model_relay import ModelRelay
 from expunge.services.reducer.sum_service import SumService
 from expunge.services.store.concurrency import repeat_forever, run_until_stopped
 from expunge.services.sums.protocol import (
     EncodedStripe,
     GetClusterLayout,
+    GetModelPiece,
     GetSum,
     ReduceStripe,
-    StripeId,
     SumModels,
+    SumPart,
     VoterSet,
 )
 from expunge.services.sums.reducer_client import ReducerClient
@@ -47,6 +50,7 @@ MAINTENANCE_INTERVAL_SECONDS = 1
 STORE_TIMEOUT_SECONDS = 1
 # A model that no partial sum holds stays in memory for this long, so that an abandoned sum's retry finds it.
 MODEL_RETENTION_SECONDS = 8
+MAX_CACHED_MODEL_BYTES = 384 * 1024**2
 
 
 class Reducer:
@@ -57,21 +61,26 @@ class Reducer:
         self._catalog = create_default_catalog(settings.config.get_specification())
         self._trials: dict[int, asyncio.Task[None]] = {}
         self._objects = open_object_store(settings, pool)
-        self._models: ModelReader[Buffer] = ModelReader(self._objects.get)
+        self._models: ModelReader[Buffer] = ModelReader(self._objects.get, MAX_CACHED_MODEL_BYTES)
         self._ledger = NodeLedger(pool, open_quorum_view(settings), None)
         self._entries = EntryCache(self._ledger)
         self._reducers = ReducerClient(pool, cluster.nodes)
         self._known_voters = KnownVoters()
+        self._relay = ModelRelay(settings.node.name, self._models, self._reducers)
         # By ensemble id. A plug-in may import large libraries, so it is loaded only once a request needs it.
         self._services: ResultCache[int, SumService] = ResultCache(2 * MAX_ENSEMBLE_COUNT, MAX_ENSEMBLE_COUNT)
-        handlers: dict[type[Request[Any]], Handler] = {
+        predictor_handlers: dict[type[Request[Any]], Handler] = {
             GetSum: self._get_sum,
+            GetModelPiece: self._get_model_piece,
+        }
+        handlers: dict[type[Request[Any]], Handler] = {
+            **predictor_handlers,
             ReduceStripe: self._reduce_stripe,
             SumModels: self._sum_models,
             ReadCachedAncestors: self._entries.read_ancestors,
         }
         self._server = RpcServer(settings.secrets.list_accepted_values("internal_token"), cluster.tls, handlers)
-        self._server.add_tokens(list_relay_tokens(settings), {GetSum: self._get_sum})
+        self._server.add_tokens(list_relay_tokens(settings), predictor_handlers)
 
     async def run(self, stop: asyncio.Event) -> None:
         node = self._settings.node
@@ -83,6 +92,7 @@ class Reducer:
             self._services.close()
             for service in self._services.results.values():
                 service.close()
+            self._relay.close()
             self._models.close()
             await self._objects.close()
 
@@ -90,7 +100,9 @@ class Reducer:
         await self._update_layout()
         self._ledger.cache_node = self._find_ledger_parent()
         self._entries.drop_old_entries()
-        self._models.drop_idle_models(MODEL_RETENTION_SECONDS)
+        self._relay.drop_idle_pieces()
+        summed_voters = set[Voter]().union(*(item.list_summed_voters() for item in self._services.results.values()))
+        self._models.drop_idle_models(MODEL_RETENTION_SECONDS, summed_voters)
 
     async def _update_layout(self) -> None:
         """While this node's store is down, the last layout stays in use, and no purge can finish."""
@@ -116,16 +128,22 @@ class Reducer:
                 return nodes[index]
         return None
 
-    async def _get_sum(self, request: GetSum) -> list[EncodedStripe]:
-        # A worker may send this request, and may not read records.
-        if not all(is_model_key(voter.reference.key) for voter in request.voters):
-            raise ForbiddenError("a voter's object is not a model")
-        voters = self._known_voters.add_voters(request.voters)
-        return await (await self._find_service(voters)).get_sum(voters)
+    async def _get_model_piece(self, request: GetModelPiece) -> memoryview:
+        _check_model_keys([request.voter])
+        return await self._relay.get_piece(request)
+
+    async def _get_sum(self, request: GetSum) -> SumPart:
+        _check_model_keys(request.voters.added)
+        named = self._known_voters.resolve_delta(request.voters)
+        service = await self._find_service(named.voters)
+        return SumPart(named.digest, await service.get_sum(named, request.part_index))
 
     async def _reduce_stripe(self, request: ReduceStripe) -> EncodedStripe:
-        voters = await self._known_voters.resolve_voters(request.voters)
-        return await (await self._find_service(voters)).reduce_stripe(StripeId(voters, request.index, request.count))
+        named = await self._known_voters.wait_for_voters(request.voters)
+        service = await self._find_service(named.voters)
+        if request.row_digest:
+            named = service.find_row(named, request.row_digest)
+        return await service.reduce_stripe(named, request.index, request.count, request.source)
 
     async def _sum_models(self, request: SumModels) -> EncodedStripe:
         return await (await self._find_service(request.stripe_id.voters)).sum_models(request.stripe_id)
@@ -145,7 +163,7 @@ class Reducer:
             raise UnavailableError(f"{self._settings.node.name} knows no ensemble with {ensemble_id=}")
         await self._wait_for_trial(ensemble)
         fusion = await asyncio.to_thread(_load_fusion, ensemble, create_identity(self._settings))
-        return SumService(fusion, self._settings.node.name, self._models, self._reducers)
+        return SumService(fusion, self._settings.node.name, self._models, self._reducers, self._known_voters)
 
     async def _wait_for_trial(self, ensemble: EnsembleDefinition) -> None:
         """A trial may outlast the call that starts it, so a later call takes its result."""
@@ -153,6 +171,12 @@ class Reducer:
             self._trials[ensemble.id] = asyncio.create_task(try_unpromoted_plug_in(ensemble, self._catalog))
         await asyncio.wait([self._trials[ensemble.id]])
         self._trials.pop(ensemble.id).result()
+
+
+def _check_model_keys(voters: Iterable[Voter]) -> None:
+    """A worker may send a predictor's requests, and may not read records."""
+    if not all(is_model_key(voter.reference.key) for voter in voters):
+        raise ForbiddenError("a voter's object is not a model")
 
 
 def _load_fusion(ensemble: EnsembleDefinition, identity: ClusterIdentity) -> Fusion:

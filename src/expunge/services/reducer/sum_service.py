@@ -1,51 +1,43 @@
-"""One reducer's part in the sums of one ensemble: a reduce-scatter followed by an all-gather.
+"""One reducer's part in the sums of one ensemble: a reduce-scatter followed by an all-gather, in rows of nodes.
 
-`get_sum` collects each stripe from the reducer that `reduce_stripe` adds it on, from the partial sums that `sum_models`
-computes on the voters' owners. Each level calls only the next, so requests form no cycle.
+`get_sum` collects each stripe from its column in this node's row. With one row, that reducer adds the stripe up from
+the partial sums that `sum_models` computes on the voters' owners. With several, it does so for the owners in its row,
+and gets the whole stripe from the *root* of its column, which adds the rows. So a reducer exchanges stripes only with
+its row and its column (journal/decisions/sums-in-rows.md).
 
 P8: a sum is tainted like its models. It is never written to a disk, and leaves the memory within seconds of the sweep.
 """
 
 import asyncio
-import logging
-from collections import defaultdict
-from collections.abc import Iterator, Mapping, Sequence
-from typing import Any, NamedTuple
+import contextlib
+from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
+from typing import Any
 
 from expunge.config import NodeConfig
-from expunge.control.replicas import REPLICA_COUNT, get_placement_group
-from expunge.errors import UnavailableError, UnreadableModelsError
+from expunge.errors import InvalidInputError, UnreadableModelsError
 from expunge.formats import Voter
-from expunge.models.fused_ensemble import Fusion
+from expunge.models.fused_ensemble import Fusion, count_bytes
 from expunge.models.weights import Buffer
 from expunge.services.model_reads import ModelReader
-from expunge.services.reducer.known_voters import compute_voters_digest
-from expunge.services.reducer.partial_sums import PartialSum, derive_sum
+from expunge.services.reducer.known_voters import KnownVoters, NamedVoters, VoterPartitioner
+from expunge.services.reducer.partial_sums import PartialSums
 from expunge.services.sums.protocol import (
     EncodedStripe,
     ReduceStripe,
     StripeId,
+    StripeSource,
     SumModels,
     UnknownVotersError,
-    VoterSet,
+    VoterDelta,
 )
-from expunge.services.sums.reducer_client import CallLevel, ReducerClient
-from expunge.services.sums.result_cache import ResultCache
-from expunge.services.sums.stripes import (
-    Stripe,
-    StripeLayout,
-    add_stripes,
-    encode_stripe,
-    run_arithmetic,
-    verify_checksums,
-)
+from expunge.services.sums.reducer_client import MAX_STRIPE_COUNT, CallLevel, ReducerClient
+from expunge.services.sums.result_cache import ByteLimit, ResultCache
+from expunge.services.sums.stripes import Stripe, StripeLayout, add_stripes, encode_stripe, run_arithmetic
 
-logger = logging.getLogger(__name__)
-
-# Each stripe costs a call to every node.
-MAX_STRIPE_COUNT = 16
 # The served version, the next one, an announced group, and a fence.
 CACHED_VERSION_COUNT = 4
+# For each of the three caches of stripes.
+MAX_CACHED_BYTES = 48 * 1024**2
 # Predictors that have fallen behind ask for different versions, and failures split a sum into more parts. Without these
 # limits that work makes calls time out, which causes more of it (journal/decisions/sum-distribution.md).
 MAX_FETCH_COUNT = 4
@@ -54,176 +46,218 @@ MAX_REDUCTION_COUNT = 16
 RETENTION_SECONDS = 3.0
 
 
-class _SplitSum(NamedTuple):
-    partial_sum: PartialSum
-    stripes: list[Stripe]
-
-
 class SumService:
-    def __init__(self, fusion: Fusion, node_name: str, models: ModelReader[Buffer], reducers: ReducerClient) -> None:
-        self._fusion = fusion
+    def __init__(
+        self,
+        fusion: Fusion,
+        node_name: str,
+        models: ModelReader[Buffer],
+        reducers: ReducerClient,
+        known_voters: KnownVoters,
+    ) -> None:
         self._node_name = node_name
-        self._models = models
         self._reducers = reducers
+        self._known_voters = known_voters
+        self._partitioner = VoterPartitioner(reducers)
         self._layout = StripeLayout(fusion)
-        self._sums: ResultCache[VoterSet, list[EncodedStripe]] = ResultCache(CACHED_VERSION_COUNT, MAX_FETCH_COUNT)
-        self._stripes: ResultCache[StripeId, EncodedStripe] = ResultCache(MAX_REDUCTION_COUNT, MAX_REDUCTION_COUNT)
-        # The inputs of `_stripes`. A node whose voters have not changed is not called again.
-        self._partial_stripes: ResultCache[StripeId, Stripe] = ResultCache(0, 0)
-        # By the id of stripe 0.
-        self._partial_sums: ResultCache[StripeId, _SplitSum] = ResultCache(
-            CACHED_VERSION_COUNT * REPLICA_COUNT, MAX_REDUCTION_COUNT
+        self._partial_sums = PartialSums(fusion, self._layout, models)
+        # By the id of the part.
+        self._parts: ResultCache[StripeId, list[EncodedStripe]] = ResultCache(
+            CACHED_VERSION_COUNT,
+            MAX_FETCH_COUNT,
+            ByteLimit(MAX_CACHED_BYTES, lambda stripes: sum(len(stripe.values) for stripe in stripes)),
         )
-        self._caches: list[ResultCache[Any, Any]] = [
-            self._sums,
-            self._stripes,
-            self._partial_stripes,
-            self._partial_sums,
+        # One cache for each source, because a computation must not wait for one that has called this reducer.
+        stripe_limit = ByteLimit(MAX_CACHED_BYTES // len(StripeSource), lambda stripe: len(stripe.values))
+        self._stripes: dict[StripeSource, ResultCache[StripeId, EncodedStripe]] = {
+            source: ResultCache(MAX_REDUCTION_COUNT, MAX_REDUCTION_COUNT, stripe_limit) for source in StripeSource
+        }
+        # The inputs of `_stripes`. A node or a row whose voters have not changed is not called again.
+        self._input_stripes: ResultCache[StripeId, Stripe] = ResultCache(
+            0, 0, ByteLimit(MAX_CACHED_BYTES, lambda stripe: count_bytes(stripe.values))
+        )
+        self._caches: list[ResultCache[StripeId, Any]] = [
+            self._parts,
+            *self._stripes.values(),
+            self._input_stripes,
+            self._partial_sums.cache,
         ]
 
     def close(self) -> None:
         for cache in self._caches:
             cache.close()
 
+    def list_summed_voters(self) -> set[Voter]:
+        """Return the voters of the cached partial sums, whose models the next sum may subtract."""
+        return set().union(*(key.voters for key in self._partial_sums.cache.results))
+
     def list_model_keys(self) -> set[str]:
         """Return the keys of the models in the sums that `drop_tainted_sums` may drop."""
-        voter_sets = {voters for _, _, voters in self._iterate_idle_sums()}
-        return {voter.reference.key for voters in voter_sets for voter in voters}
+        voters = set[Voter]().union(*{key.voters for _, key in self._iterate_idle_sums()})
+        return {voter.reference.key for voter in voters}
 
     def drop_tainted_sums(self, swept_keys: frozenset[str]) -> None:
-        for cache, key, voters in self._iterate_idle_sums() if swept_keys else ():
-            if any(voter.reference.key in swept_keys for voter in voters):
+        for cache, key in self._iterate_idle_sums() if swept_keys else ():
+            if any(voter.reference.key in swept_keys for voter in key.voters):
                 cache.drop_result(key)
 
-    def _iterate_idle_sums(self) -> Iterator[tuple[ResultCache[Any, Any], Any, VoterSet]]:
+    def _iterate_idle_sums(self) -> Iterator[tuple[ResultCache[StripeId, Any], StripeId]]:
         for cache in self._caches:
             for key in cache.list_idle_keys(RETENTION_SECONDS):
-                yield cache, key, key.voters if isinstance(key, StripeId) else key
+                yield cache, key
 
-    async def get_sum(self, voters: VoterSet) -> list[EncodedStripe]:
-        return await self._sums.get_result(voters, lambda: self._gather_stripes(voters))
+    async def get_sum(self, named: NamedVoters, part_index: int) -> list[EncodedStripe]:
+        if not 0 <= part_index < (part_count := self._layout.part_count):
+            raise InvalidInputError(f"{part_index=} is not below {part_count=}")
+        part_id = StripeId(named.voters, part_index, part_count)
+        return await self._parts.get_result(part_id, lambda: self._gather_stripes(named, part_index))
 
-    async def reduce_stripe(self, stripe_id: StripeId) -> EncodedStripe:
-        return await self._stripes.get_result(stripe_id, lambda: self._add_partial_stripes(stripe_id))
+    def find_row(self, named: NamedVoters, row_digest: bytes) -> NamedVoters:
+        """Raise UnknownVotersError if no row of `named` has `row_digest`, as while the caller knows other members."""
+        for row in self._partitioner.divide_voters(named.voters).rows.values():
+            if row.digest == row_digest:
+                return row
+        raise UnknownVotersError(f"no row has the digest {row_digest.hex()}")
+
+    async def reduce_stripe(self, named: NamedVoters, index: int, count: int, source: StripeSource) -> EncodedStripe:
+        compute_stripe = {
+            StripeSource.OWNERS: self._add_owner_stripes,
+            StripeSource.ROWS: self._add_row_stripes,
+            StripeSource.ROOT: self._fetch_root_stripe,
+        }[source]
+        stripe_id = StripeId(named.voters, index, count)
+        return await self._stripes[source].get_result(stripe_id, lambda: compute_stripe(named, stripe_id))
 
     async def sum_models(self, stripe_id: StripeId) -> EncodedStripe:
-        return await self._encode_stripe(await self._get_own_stripe(stripe_id))
+        return await self._encode_stripe(await self._partial_sums.get_stripe(stripe_id))
 
-    async def _gather_stripes(self, voters: VoterSet) -> list[EncodedStripe]:
-        default_names, digest = list(self._reducers.nodes)[:MAX_STRIPE_COUNT], compute_voters_digest(voters)
+    async def _gather_stripes(self, named: NamedVoters, part_index: int) -> list[EncodedStripe]:
+        rows = self._reducers.rows
+        relay_names = next((row for row in rows if self._node_name in row), rows[0])[:MAX_STRIPE_COUNT]
+        first_index, count = part_index * len(relay_names), self._layout.part_count * len(relay_names)
 
-        async def fetch_stripe(node: NodeConfig, index: int) -> tuple[int, EncodedStripe]:
-            stripe_id = StripeId(voters, index, len(default_names))
-            if node.name == self._node_name:
-                return index, await self.reduce_stripe(stripe_id)
+        async def fetch_stripe(node: NodeConfig, column: int) -> tuple[int, EncodedStripe]:
+            source = StripeSource.OWNERS
+            if len(rows) > 1:
+                # The substitute for a relay is the root itself.
+                is_relay = node.name == relay_names[column] != rows[column % len(rows)][column]
+                source = StripeSource.ROOT if is_relay else StripeSource.ROWS
+            return column, await self._fetch_stripe(node, named, first_index + column, count, source)
+
+        async def fetch_stripes(node: NodeConfig, columns: frozenset[int]) -> list[tuple[int, EncodedStripe]]:
+            return await asyncio.gather(*(fetch_stripe(node, column) for column in columns))
+
+        rankings = {column: self._reducers.rank_roots(column, name) for column, name in enumerate(relay_names)}
+        level = self._reducers.get_sum_level() - 1
+        results = await self._reducers.distribute_items(rankings, fetch_stripes, level, named.voters)
+        stripes = {column: encoded for result in results for column, encoded in result}
+        return [stripes[column] for column in rankings]
+
+    async def _fetch_root_stripe(self, named: NamedVoters, stripe_id: StripeId) -> EncodedStripe:
+        async def fetch_stripe(node: NodeConfig, _: object) -> EncodedStripe | UnreadableModelsError:
             try:
-                encoded = await self._reducers.call_reducer(node, ReduceStripe(digest, index, stripe_id.count))
-            except UnknownVotersError:
-                encoded = await self._reducers.call_reducer(node, ReduceStripe(voters, index, stripe_id.count))
-            await self._decode_stripe(encoded, stripe_id)
-            return index, encoded
+                return await self._fetch_stripe(node, named, stripe_id.index, stripe_id.count, StripeSource.ROWS)
+            except UnreadableModelsError as error:
+                return error  # Several reducers have already agreed on this.
 
-        async def fetch_stripes(node: NodeConfig, indexes: frozenset[int]) -> list[tuple[int, EncodedStripe]]:
-            return await asyncio.gather(*(fetch_stripe(node, index) for index in indexes))
+        rankings = {0: self._reducers.rank_roots(stripe_id.index % MAX_STRIPE_COUNT)}
+        (result,) = await self._reducers.distribute_items(
+            rankings, fetch_stripe, CallLevel.ADD_ROWS, named.voters, is_late_by_itself=True
+        )
+        if isinstance(result, UnreadableModelsError):
+            raise result
+        return result
 
-        rankings = {
-            index: self._reducers.rank_reducers(f"stripe-{index}", name) for index, name in enumerate(default_names)
-        }
-        parts = await self._reducers.distribute_items(rankings, fetch_stripes, CallLevel.REDUCE_STRIPE, voters)
-        stripes = {index: encoded for part in parts for index, encoded in part}
-        return [stripes[index] for index in rankings]
+    async def _fetch_stripe(
+        self, node: NodeConfig, named: NamedVoters, index: int, count: int, source: StripeSource
+    ) -> EncodedStripe:
+        if node.name == self._node_name:
+            return await self.reduce_stripe(named, index, count, source)
+        requests = [ReduceStripe(delta, index, count, source) for delta in self._known_voters.list_deltas(named)]
+        encoded = await self._send_until_known(node, requests)
+        await self._decode_stripe(encoded, named, index, count)
+        return encoded
 
-    async def _add_partial_stripes(self, stripe_id: StripeId) -> EncodedStripe:
-        async def fetch_partial_stripe(node: NodeConfig, voters: VoterSet) -> Stripe:
-            partial_id = StripeId(voters, stripe_id.index, stripe_id.count)
+    async def _send_until_known(self, node: NodeConfig, requests: Sequence[ReduceStripe]) -> EncodedStripe:
+        """`requests` name the same voters, and the last lists them all."""
+        for request in requests[:-1]:
+            with contextlib.suppress(UnknownVotersError):
+                return await self._reducers.call_reducer(node, request)
+        return await self._reducers.call_reducer(node, requests[-1])
+
+    async def _add_row_stripes(self, named: NamedVoters, stripe_id: StripeId) -> EncodedStripe:
+        index, count, column = stripe_id.index, stripe_id.count, stripe_id.index % MAX_STRIPE_COUNT
+
+        async def fetch_row_stripe(node: NodeConfig, row: NamedVoters) -> EncodedStripe:
             if node.name == self._node_name:
-                return await self._get_own_stripe(partial_id)
-            if (stripe := self._partial_stripes.find_result(partial_id)) is None:
-                encoded = await self._reducers.call_reducer(node, SumModels(partial_id))
-                stripe = self._partial_stripes.store_result(partial_id, await self._decode_stripe(encoded, partial_id))
-            return stripe
+                return await self.reduce_stripe(row, index, count, StripeSource.OWNERS)
+            requests = [
+                ReduceStripe(delta, index, count, StripeSource.OWNERS, row.digest)
+                for delta in self._known_voters.list_deltas(named)[:-1]
+            ]
+            complete_request = ReduceStripe(VoterDelta(added=row.voters), index, count, StripeSource.OWNERS)
+            return await self._send_until_known(node, [*requests, complete_request])
 
-        async def fetch_partial_stripes(node: NodeConfig, voter_sets: frozenset[VoterSet]) -> list[Stripe]:
-            unreadable_keys: list[str] = []
+        rows = self._partitioner.divide_voters(named.voters).rows
+        rankings = {row: self._reducers.rank_row_reducers(row_index, column) for row_index, row in rows.items()}
+        return await self._add_input_stripes(stripe_id, rankings, fetch_row_stripe, CallLevel.ADD_OWNERS)
 
-            async def fetch_if_readable(voters: VoterSet) -> Stripe | None:
-                try:
-                    return await fetch_partial_stripe(node, voters)
-                except UnreadableModelsError as error:
-                    unreadable_keys.extend(error.list_keys())
-                    return None
-
-            stripes = await asyncio.gather(*map(fetch_if_readable, voter_sets))
-            if unreadable_keys:
-                raise UnreadableModelsError.from_keys(unreadable_keys)
-            return [stripe for stripe in stripes if stripe is not None]
-
-        self._partial_stripes.max_result_count = CACHED_VERSION_COUNT * len(self._reducers.nodes)
-        voters = stripe_id.voters
-        rankings = self._partition_voters(voters)
-        results = await self._reducers.distribute_items(rankings, fetch_partial_stripes, CallLevel.SUM_MODELS, voters)
-        parts = [stripe for stripes in results for stripe in stripes]
-        byte_count = self._layout.sum_bytes * len(parts) // stripe_id.count
-        return await self._encode_stripe(await run_arithmetic(byte_count, add_stripes, parts))
-
-    def _partition_voters(self, voters: VoterSet) -> dict[VoterSet, Sequence[str]]:
-        """Return the voters of each first owner, with the ranking of the reducers that may sum them.
-
-        A set moves as a whole. If its voters went to their other owners, then reducers that avoid different nodes
-        would each ask for different sums, and that work would make more nodes late (journal/decisions/striped-sums.md).
+    async def _add_owner_stripes(self, named: NamedVoters, stripe_id: StripeId) -> EncodedStripe:
+        """An owner's voters move to a substitute as a whole. If they went to their other owners, then reducers that
+        avoid different nodes would each ask for different sums, and that work would make more nodes late
+        (journal/decisions/striped-sums.md).
         """
-        voters_by_owner = defaultdict(list)
-        for voter in voters:
-            voters_by_owner[self._reducers.rank_reducers(get_placement_group(voter.reference.key))[0]].append(voter)
-        return {
-            frozenset(owned_voters): self._reducers.rank_reducers(f"models-{name}", name)
-            for name, owned_voters in voters_by_owner.items()
-        }
 
-    async def _get_own_stripe(self, stripe_id: StripeId) -> Stripe:
-        key = StripeId(stripe_id.voters, 0, stripe_id.count)
-        split_sum = await self._partial_sums.get_result(key, lambda: self._read_and_sum_models(key))
-        return split_sum.stripes[stripe_id.index]
+        async def fetch_partial_stripe(node: NodeConfig, owned: NamedVoters) -> EncodedStripe | Stripe:
+            partial_id = StripeId(owned.voters, stripe_id.index, stripe_id.count)
+            if node.name == self._node_name:
+                return await self._partial_sums.get_stripe(partial_id)
+            return await self._reducers.call_reducer(node, SumModels(partial_id))
 
-    def _list_partial_sums(self) -> list[PartialSum]:
-        return [PartialSum({}, self._layout.zeros), *(item.partial_sum for item in self._partial_sums.results.values())]
+        parts = self._partitioner.list_owned_voters(named)
+        rankings = {owned: self._reducers.rank_reducers(f"models-{name}", name) for name, owned in parts.items()}
+        return await self._add_input_stripes(stripe_id, rankings, fetch_partial_stripe, CallLevel.SUM_MODELS)
 
-    async def _read_and_sum_models(self, stripe_id: StripeId) -> _SplitSum:
-        voters, sums = stripe_id.voters, self._list_partial_sums()
-        models = {voter: known.models[voter] for known in sums for voter in voters.intersection(known.models)}
-        try:
-            await self._models.read_missing_models(voters, models)
-        except UnreadableModelsError:
-            # The version without them needs exactly this sum.
-            readable_id = StripeId(frozenset(models), 0, stripe_id.count)
-            self._partial_sums.store_result(readable_id, await self._compute_partial_sum(models, stripe_id.count))
-            raise
-        return await self._compute_partial_sum(models, stripe_id.count)
+    async def _add_input_stripes(
+        self,
+        stripe_id: StripeId,
+        rankings: Mapping[NamedVoters, Sequence[str]],
+        fetch_stripe: Callable[[NodeConfig, NamedVoters], Awaitable[EncodedStripe | Stripe]],
+        level: CallLevel,
+    ) -> EncodedStripe:
+        """Return the sum of the stripes of the keys of `rankings`, which divide the voters of `stripe_id`."""
 
-    async def _compute_partial_sum(self, models: Mapping[Voter, Buffer], stripe_count: int) -> _SplitSum:
-        voters = frozenset(models)
-        base = min(self._list_partial_sums(), key=lambda partial_sum: partial_sum.count_changes(voters))
+        async def get_stripe(node: NodeConfig, subset: NamedVoters) -> Stripe | UnreadableModelsError:
+            input_id = StripeId(subset.voters, stripe_id.index, stripe_id.count)
+            if (stripe := self._input_stripes.find_result(input_id)) is not None:
+                return stripe
+            try:
+                fetched = await fetch_stripe(node, subset)
+            except UnreadableModelsError as error:
+                return error
+            if isinstance(fetched, Stripe):  # It is a view, which would keep the whole partial sum in memory.
+                return fetched
+            stripe = await self._decode_stripe(fetched, subset, stripe_id.index, stripe_id.count)
+            return self._input_stripes.store_result(input_id, stripe)
 
-        def derive_and_split_sum() -> _SplitSum:
-            partial_sum = derive_sum(self._fusion, base, models)
-            return _SplitSum(partial_sum, self._layout.split_sum(partial_sum.accumulators, stripe_count))
+        async def get_stripes(node: NodeConfig, subsets: frozenset[NamedVoters]) -> list[Stripe]:
+            results = await asyncio.gather(*(get_stripe(node, subset) for subset in subsets))
+            if keys := [key for item in results if isinstance(item, UnreadableModelsError) for key in item.list_keys()]:
+                raise UnreadableModelsError.from_keys(keys)
+            return [result for result in results if isinstance(result, Stripe)]
 
-        split_sum = await run_arithmetic(base.count_changes(voters) * self._layout.sum_bytes, derive_and_split_sum)
-        try:
-            verify_checksums(split_sum.stripes[0].checksums, voters)
-        except UnavailableError as error:
-            logger.error("%s, although every model matched its digest", error)
-            for key in list(self._partial_sums.results):  # This process's memory may be corrupt.
-                self._partial_sums.drop_result(key)
-            raise
-        return split_sum
+        rows = self._reducers.rows
+        self._input_stripes.max_result_count = CACHED_VERSION_COUNT * (len(rows[0]) + len(rows))
+        results = await self._reducers.distribute_items(rankings, get_stripes, level, stripe_id.voters)
+        stripes = [stripe for result in results for stripe in result]
+        byte_count = self._layout.sum_bytes * len(stripes) // stripe_id.count
+        return await self._encode_stripe(await run_arithmetic(byte_count, add_stripes, stripes))
 
     async def _encode_stripe(self, stripe: Stripe) -> EncodedStripe:
-        # Within one machine, compressing takes longer than the copies that it saves.
-        should_compress = len({node.host for node in self._reducers.nodes.values()}) > 1
         byte_count = self._layout.sum_bytes // len(stripe.checksums)
-        return await run_arithmetic(byte_count, encode_stripe, stripe, should_compress)
+        # Within one machine, compressing takes longer than the copies that it saves.
+        return await run_arithmetic(byte_count, encode_stripe, stripe, self._reducers.has_several_hosts)
 
-    async def _decode_stripe(self, encoded: EncodedStripe, stripe_id: StripeId) -> Stripe:
-        byte_count = self._layout.sum_bytes // stripe_id.count
-        return await run_arithmetic(byte_count, self._layout.decode_stripe, encoded, stripe_id)
+    async def _decode_stripe(self, encoded: EncodedStripe, named: NamedVoters, index: int, count: int) -> Stripe:
+        byte_count = self._layout.sum_bytes // count
+        return await run_arithmetic(byte_count, self._layout.decode_stripe, encoded, index, count, named.checksum)

@@ -4,6 +4,8 @@ A request can name its voters in full, so it needs no earlier one, and any reduc
 UnreadableModelsError if no copy of some models can be read, and OverloadedError if too many sums are in progress.
 """
 
+from enum import IntEnum
+
 from expunge.catalog import Catalog
 from expunge.config import NodeConfig
 from expunge.errors import NotFoundError
@@ -15,9 +17,18 @@ VoterSet = frozenset[Voter]
 
 
 class UnknownVotersError(NotFoundError):
-    """Repeat the request with the voters in place of their digest."""
+    """The reducer does not know the set that a digest names. Repeat the request with all voters."""
 
     code = "unknown_voters"
+
+
+class VoterDelta(Message, frozen=True):
+    """Names a set of voters by its difference from another. The base of a complete list is the empty set."""
+
+    # A reducer returned this in a SumPart, or computed it itself.
+    base_digest: bytes = b""
+    added: VoterSet = frozenset()
+    removed: VoterSet = frozenset()
 
 
 class StripeId(Message, frozen=True):
@@ -36,21 +47,50 @@ class EncodedStripe(Message, frozen=True):
     values: memoryview
 
 
-class GetSum(BulkRead[list[EncodedStripe]], frozen=True):
-    """Return all stripes of the sum of `voters`. Concurrent requests share one reduction in the whole cluster."""
+class SumPart(Message, frozen=True):
+    voters_digest: bytes
+    stripes: list[EncodedStripe]
 
-    voters: VoterSet
+
+class GetSum(BulkRead[SumPart], frozen=True):
+    """Return the stripes of one part of a sum. Concurrent requests share one reduction in the whole cluster."""
+
+    voters: VoterDelta
+    # Below `StripeLayout.part_count`, which is 1 unless the model is large.
+    part_index: int = 0
+
+
+class StripeSource(IntEnum):
+    """Where a reducer gets a stripe from. It calls only for a lower source, so requests form no cycle."""
+
+    # The partial sums of the voters' owners.
+    OWNERS = 1
+    # The sums of the rows of nodes.
+    ROWS = 2
+    # The reducer that adds the rows.
+    ROOT = 3
 
 
 class ReduceStripe(BulkRead[EncodedStripe], frozen=True):
-    """Return a stripe, added up from the partial sums of the voters' owners.
+    """Return a stripe of the sum of `voters`."""
 
-    With the digest of the voters in their place, this raises UnknownVotersError unless the reducer knows them.
-    """
-
-    voters: VoterSet | bytes
+    voters: VoterDelta
     index: int
     count: int
+    source: StripeSource
+    # If set, the sum is that of one row's voters, which have this digest.
+    row_digest: bytes = b""
+
+
+class GetModelPiece(BulkRead[memoryview], frozen=True):
+    """Return one of the pieces of a model (`model_pieces.py`). The caller verifies the joined pieces."""
+
+    voter: Voter
+    index: int
+    # The size of all models that the predictor is fetching. They share the links, so hedge delays grow with it.
+    transfer_bytes: int
+    # If true, the reducer reads the model from the object store, and calls no other reducer.
+    is_source: bool = False
 
 
 class SumModels(BulkRead[EncodedStripe], frozen=True):

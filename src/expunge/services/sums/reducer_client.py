@@ -7,7 +7,9 @@ beside it. Calls that are all slow are not repeated, because that answers an ove
 """
 
 import asyncio
+import itertools
 import logging
+import math
 from asyncio import FIRST_COMPLETED
 from collections import Counter, defaultdict
 from collections.abc import Callable, Coroutine, Hashable, Iterable, Mapping, Sequence
@@ -36,16 +38,26 @@ STRAGGLER_SECONDS = 0.3
 # node's models at this rate.
 LEVEL_TIMEOUT_SECONDS = 1.5
 MIN_SUMMED_BYTES_PER_SECOND = 50e6
+# An owner with a changed model may take this much longer than one without, which matters only for large models.
+MIN_READ_BYTES_PER_SECOND = 25e6
 PING_INTERVAL_SECONDS = 0.2
 CALL_TIMEOUT_SECONDS = 60
+# Each stripe costs a call to every node of a row.
+MAX_STRIPE_COUNT = 16
+# The size of a model is estimated from this many voters.
+_SAMPLED_VOTER_COUNT = 16
 
 
 class CallLevel(IntEnum):
-    """A call gets more time than those that it causes, so the direct caller of a slow reducer replaces it first."""
+    """A call gets more time than those that it causes, so the direct caller of a slow reducer replaces it first.
+
+    The level of a ReduceStripe is one above the value of its source.
+    """
 
     SUM_MODELS = 1
-    REDUCE_STRIPE = 2
-    GET_SUM = 3
+    ADD_OWNERS = 2
+    ADD_ROWS = 3
+    RELAY_STRIPE = 4
 
 
 class ReducerClient:
@@ -53,18 +65,51 @@ class ReducerClient:
         self.pool = pool
         # By name. The highest number comes first, because the lowest ones usually run the quorum's processes too.
         self.nodes: dict[str, NodeConfig] = {}
-        self._layout = get_layout([])
+        self.layout = get_layout([])
+        # The node names in rows of MAX_STRIPE_COUNT or more, or in one row. Column i of a row handles its stripe i.
+        self.rows: list[list[str]] = []
+        self.has_several_hosts = False
         self.set_nodes(nodes)
 
     def set_nodes(self, nodes: Sequence[NodeConfig]) -> None:
         if nodes:
             nodes = sorted(nodes, key=lambda node: (len(node.name), node.name), reverse=True)
-            self.nodes, self._layout = {node.name: node for node in nodes}, get_layout(nodes)
+            self.nodes, self.layout = {node.name: node for node in nodes}, get_layout(nodes)
+            self.has_several_hosts = len({node.host for node in nodes}) > 1
+            row_count = max(len(nodes) // MAX_STRIPE_COUNT, 1)
+            self.rows = [list(self.nodes)[index::row_count] for index in range(row_count)]
 
-    def rank_reducers(self, group: str, first_name: str | None = None) -> Sequence[str]:
-        """Return all node names: `first_name`, if that is a member, and then the owners of the placement `group`."""
-        ranking = self._layout.rank_nodes(group)
-        return sorted(ranking, key=lambda name: name != first_name) if first_name else ranking
+    def get_sum_level(self) -> int:
+        """Return the level of a GetSum."""
+        return 1 + (CallLevel.RELAY_STRIPE if len(self.rows) > 1 else CallLevel.ADD_OWNERS)
+
+    def rank_reducers(self, group: str, *first_names: str) -> Sequence[str]:
+        """Return all node names: the members among `first_names`, and then the owners of the placement `group`."""
+        names = list(self.layout.rank_nodes(group))
+        for name in reversed(first_names):
+            if name in self.nodes:
+                names.remove(name)
+                names.insert(0, name)
+        return names
+
+    def rank_roots(self, column: int, *first_names: str) -> Sequence[str]:
+        """Return the ranking of the reducers that may add the rows of a stripe, after `first_names`."""
+        names = [row[column % len(row)] for row in self.rows]
+        return self.rank_reducers(f"stripe-{column}", *first_names, *self._select_with_substitute(names, column))
+
+    def rank_row_reducers(self, row_index: int, column: int) -> Sequence[str]:
+        """Return the ranking of the reducers that may add the partial sums of one row."""
+        names = self._select_with_substitute(self.rows[row_index], column)
+        return self.rank_reducers(f"row-{row_index}-{column}", *names)
+
+    def _select_with_substitute(self, names: list[str], index: int) -> list[str]:
+        """Return the name at `index`, and the next one in another zone, if there is one.
+
+        The nodes of a row or a column call each other, so such a substitute has noticed a failure by itself already.
+        """
+        first_name, *others = names[index % len(names) :] + names[: index % len(names)]
+        zones = self.layout.zones
+        return [first_name, *[name for name in others if zones[name] != zones[first_name]][:1]]
 
     async def call_reducer(self, node: NodeConfig, request: Request[Reply]) -> Reply:
         return await self.pool.call(*get_address(node, "reducer"), request, CALL_TIMEOUT_SECONDS)
@@ -73,17 +118,25 @@ class ReducerClient:
         self,
         rankings: Mapping[Item, Sequence[str]],
         process_items: Callable[[NodeConfig, frozenset[Item]], Coroutine[Any, Any, Result]],
-        level: CallLevel,
+        level: int,
         voters: VoterSet,
+        *,
+        is_late_by_itself: bool = False,
     ) -> list[Result]:
         """Return results of `process_items` that cover each key of `rankings` exactly once.
 
         An item goes to the first node of its ranking that is not avoided, and to REPLICA_COUNT nodes at most. Raises
         UnreadableModelsError if a majority of those could not read a model, and otherwise UnavailableError.
+
+        With `is_late_by_itself`, a call is a straggler although no other has succeeded. That suits a single call whose
+        repetition causes no new partial sum.
         """
-        node_bytes = sum(voter.reference.size for voter in voters) / len(self.nodes)
+        model_bytes = max((voter.reference.size for voter in itertools.islice(voters, _SAMPLED_VOTER_COUNT)), default=0)
+        node_bytes = model_bytes * math.ceil(len(voters) / len(self.nodes))
+        straggler_seconds = level * (STRAGGLER_SECONDS + model_bytes / MIN_READ_BYTES_PER_SECOND)
         timeout_seconds = level * (LEVEL_TIMEOUT_SECONDS + node_bytes / MIN_SUMMED_BYTES_PER_SECOND)
-        distribution = _Distribution(self, process_items, level * STRAGGLER_SECONDS, timeout_seconds)
+        timeout_seconds = straggler_seconds if is_late_by_itself else timeout_seconds
+        distribution = _Distribution(self, process_items, straggler_seconds, timeout_seconds)
         return await distribution.run_round(rankings, min(REPLICA_COUNT, len(self.nodes)))
 
 
@@ -131,10 +184,15 @@ class _Distribution(Generic[Item, Result]):
         goes to the first nodes of its ranking even if a caller with a slow link takes nearly all for failed. Only the
         last round, which has an `owner_count` of 1, may select any node.
         """
+        assignments = defaultdict(list)
+        for item, names in rankings.items():
+            assignments[names[0]].append(item)
+        if not any(self._pool.peers.is_avoided(self._nodes[name], "reducer") for name in assignments):
+            return {name: frozenset(items) for name, items in assignments.items()}
         states = {name: self._pool.peers.get_state(node, "reducer") for name, node in self._nodes.items()}
         if 2 * sum(state is not PeerState.HEALTHY for state in states.values()) > len(states):
             states = {name: state if state is PeerState.FAILED else PeerState.HEALTHY for name, state in states.items()}
-        assignments = defaultdict(list)
+        assignments.clear()
         for item, names in rankings.items():
             if states[name := names[0]] is not PeerState.HEALTHY:
                 name = min(names[:owner_count], key=states.__getitem__)

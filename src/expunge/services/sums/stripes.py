@@ -5,7 +5,6 @@ verify one stripe without the others, and knows which reducer sent a wrong one.
 """
 
 import asyncio
-import functools
 from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple, TypeVar
 
@@ -15,14 +14,16 @@ import pyarrow as pa
 from expunge.errors import UnavailableError
 from expunge.models.base import Array
 from expunge.models.checksums import CHECKSUM_MODULUS, compute_range_checksum
-from expunge.models.fused_ensemble import Accumulators, Fusion, copy_accumulators
+from expunge.models.fused_ensemble import Accumulators, Fusion, copy_accumulators, count_bytes
 from expunge.models.kernels.byte_planes import join_byte_planes, split_byte_planes
-from expunge.services.sums.protocol import EncodedStripe, StripeId, VoterSet
+from expunge.services.sums.protocol import EncodedStripe, VoterSet
 
 Result = TypeVar("Result")
 
 # Arithmetic on up to this many bytes takes less time than the transfer to a thread and back.
 MAX_INLINE_BYTES = 1536 * 1024
+# A larger sum travels in several parts, one after another, which bounds the size of every message and cache entry.
+MAX_PART_BYTES = 24 * 1024**2
 _CODEC = pa.Codec("zstd", compression_level=1)
 
 
@@ -36,22 +37,30 @@ class StripeLayout:
     """Splits the sums of one fusion into stripes, and joins them."""
 
     def __init__(self, fusion: Fusion) -> None:
+        # Nothing writes to these, so their pages use no memory.
         self.zeros = fusion.create_accumulators()
-        self.sum_bytes = _count_bytes(self.zeros)
+        self.sum_bytes = count_bytes(self.zeros)
+        self.part_count = max(-(-self.sum_bytes // MAX_PART_BYTES), 1)
 
     def split_sum(self, accumulators: Accumulators, stripe_count: int) -> list[Stripe]:
         parts = [self._select_stripe(accumulators, index, stripe_count) for index in range(stripe_count)]
         checksums = [self._compute_checksum(values, index, stripe_count) for index, values in enumerate(parts)]
         return [Stripe(values, checksums) for values in parts]
 
-    def decode_stripe(self, encoded: EncodedStripe, stripe_id: StripeId, output: Accumulators | None = None) -> Stripe:
+    def decode_stripe(
+        self,
+        encoded: EncodedStripe,
+        index: int,
+        count: int,
+        sum_checksum: int | None,
+        output: Accumulators | None = None,
+    ) -> Stripe:
         """Raise UnavailableError if `encoded` is not that stripe. With `output`, the result is a view of that sum."""
-        index, count = stripe_id.index, stripe_id.count
         values = self._select_stripe(self.zeros if output is None else output, index, count)
         if output is None:
             values = {name: np.empty_like(array) for name, array in values.items()}
         try:
-            data = _CODEC.decompress(encoded.values, _count_bytes(values)) if encoded.is_compressed else encoded.values
+            data = _CODEC.decompress(encoded.values, count_bytes(values)) if encoded.is_compressed else encoded.values
             for array, planes in _iterate_planes(values, np.frombuffer(data, np.uint8)):
                 join_byte_planes(planes, array)
             is_valid = self._compute_checksum(values, index, count) == encoded.checksums[index]
@@ -59,26 +68,30 @@ class StripeLayout:
             raise UnavailableError(f"stripe {index} of a sum cannot be decoded: {error}") from error
         if not is_valid:
             raise UnavailableError(f"stripe {index} of a sum does not match its checksum")
-        verify_checksums(encoded.checksums, stripe_id.voters)
+        verify_checksums(encoded.checksums, sum_checksum)
         return Stripe(values, encoded.checksums)
 
-    def decode_sum(self, stripes: Sequence[EncodedStripe], voters: VoterSet) -> Accumulators:
-        """Raise UnavailableError if `stripes` are not the sum of `voters`."""
-        accumulators = copy_accumulators(self.zeros)
-        checksums = [
-            self.decode_stripe(encoded, StripeId(voters, index, len(stripes)), accumulators).checksums[index]
-            for index, encoded in enumerate(stripes)
-        ]
-        verify_checksums(checksums, voters)
-        return accumulators
+    def decode_part(
+        self, stripes: Sequence[EncodedStripe], part_index: int, sum_checksum: int | None, output: Accumulators
+    ) -> int:
+        """Write one part of a sum to `output`, and return the checksum of that part.
+
+        Raises UnavailableError. The caller must also verify the checksums of all parts together.
+        """
+        if not stripes:
+            raise UnavailableError(f"part {part_index} of a sum has no stripes")
+        count = self.part_count * len(stripes)
+        return sum(
+            self.decode_stripe(encoded, index, count, sum_checksum, output).checksums[index]
+            for index, encoded in enumerate(stripes, part_index * len(stripes))
+        )
 
     def _select_stripe(self, accumulators: Accumulators, index: int, count: int) -> Accumulators:
         return {name: accumulators[name].ravel()[self._get_range(name, index, count)] for name in self.zeros}
 
     def _compute_checksum(self, values: Accumulators, index: int, count: int) -> int:
         checksums = (
-            compute_range_checksum(name, zeros.size, self._get_range(name, index, count), values[name])
-            for name, zeros in self.zeros.items()
+            compute_range_checksum(name, self._get_range(name, index, count).start, values[name]) for name in self.zeros
         )
         return sum(checksums) % CHECKSUM_MODULUS
 
@@ -87,17 +100,16 @@ class StripeLayout:
         return slice(size * index // count, size * (index + 1) // count)
 
 
-@functools.lru_cache(maxsize=16)
-def _add_voter_checksums(voters: VoterSet) -> int | None:
+def add_voter_checksums(voters: VoterSet) -> int | None:
     """Return None if a voter has none, like a model of release 0.1.0 that has not been migrated."""
     checksums = [voter.checksum for voter in voters if voter.checksum is not None]
     return sum(checksums) if len(checksums) == len(voters) else None
 
 
-def verify_checksums(stripe_checksums: Sequence[int], voters: VoterSet) -> None:
-    """Raise UnavailableError unless they add up to the checksums of `voters`."""
-    if (expected := _add_voter_checksums(voters)) is not None and (expected - sum(stripe_checksums)) % CHECKSUM_MODULUS:
-        raise UnavailableError(f"the sum of {len(voters)} voters does not match their checksums")
+def verify_checksums(stripe_checksums: Sequence[int], sum_checksum: int | None) -> None:
+    """Raise UnavailableError unless they add up to `sum_checksum`, which is a result of `add_voter_checksums`."""
+    if sum_checksum is not None and (sum_checksum - sum(stripe_checksums)) % CHECKSUM_MODULUS:
+        raise UnavailableError("a sum does not match the checksums of its voters")
 
 
 def add_stripes(stripes: Sequence[Stripe]) -> Stripe:
@@ -111,15 +123,11 @@ def add_stripes(stripes: Sequence[Stripe]) -> Stripe:
 
 
 def encode_stripe(stripe: Stripe, should_compress: bool) -> EncodedStripe:
-    data = np.empty(_count_bytes(stripe.values), np.uint8)
+    data = np.empty(count_bytes(stripe.values), np.uint8)
     for array, planes in _iterate_planes(stripe.values, data):
         split_byte_planes(array, planes)
     values = _CODEC.compress(data, asbytes=True) if should_compress else data.data
     return EncodedStripe(stripe.checksums, should_compress, memoryview(values))
-
-
-def _count_bytes(values: Accumulators) -> int:
-    return sum(array.nbytes for array in values.values())
 
 
 def _iterate_planes(values: Accumulators, data: Array) -> Iterator[tuple[Array, Array]]:
