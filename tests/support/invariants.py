@@ -100,6 +100,17 @@ def _check_attempts(machine: ControlMachine) -> None:
         if shard not in attempts or attempts[shard].result or attempt.job.snapshot.manifest != shard.record.manifest:
             raise InvariantError(f"shard {shard.record.index} has changed, and {attempt.job.attempt_id=} is still open")
     open_attempts = [*attempts.values(), *speculations.values()]
+    index = pool.attempts
+    indexed_attempts = [list(attempts) for attempts in (index.running, index.finished, index.announced)]
+    expected_attempts = [
+        {item for item in open_attempts if item.result is None},
+        {item for item in open_attempts if item.result is not None and not item.prefetch_number},
+        {item for item in open_attempts if item.prefetch_number},
+    ]
+    if list(map(set, indexed_attempts)) != expected_attempts or index.short_train_jobs.keys() - index.running.keys():
+        raise InvariantError("the index of the attempts does not have the open ones in their stages")
+    if machine.erasures.individual_shards.keys() != {shard for shard in machine.shards if shard.has_individual_erasure}:
+        raise InvariantError("individual_shards are not the shards with a pending individual erasure")
     assigned_jobs = {(trainer.id, job.attempt_id) for trainer in pool.trainers.values() for job in trainer.list_jobs()}
     running_jobs = {(item.trainer_id, item.job.attempt_id) for item in open_attempts if item.result is None}
     if assigned_jobs != running_jobs:

@@ -63,7 +63,12 @@ class IngestTracker:
         # Until then, another batch of the current bulk import is to be expected.
         self.bulk_end_time = -math.inf
         for record in sorted(load_values(stored, BATCH_PREFIX, BatchRecord), key=lambda record: record.batch.number):
-            self._track_batch(record, now)
+            needing_shards = [
+                shard
+                for shard in self._list_shards(record)
+                if shard.record.compacted_batch_number < record.batch.number
+            ]
+            self._track_batch(record, needing_shards, now)
 
     def check_capacity(self) -> None:
         is_full = len(self.batches) >= MAX_UNCOMPACTED_BATCHES and (
@@ -100,7 +105,7 @@ class IngestTracker:
         record = BatchRecord(new_batch, attempt.filtered_sequence, request.shard_indexes, request.is_bulk)
         record.sealed_routes = self._cipher.seal_routes(request.routes, batch_object.reference.key)
         self._write_batch.save(get_batch_key(batch_number), record)
-        shards = self._track_batch(record, now)
+        self._track_batch(record, shards := self._list_shards(record), now)
         if not shards:  # A copy job wrote the batch for an ensemble that was deleted meanwhile.
             self._release_batch(self.batches[batch_number])
         elif request.user_prefixes is not None and self._prefix_count < MAX_TRACKED_USER_COUNT:
@@ -131,23 +136,24 @@ class IngestTracker:
     def _forget_prefixes(self, batch: UncompactedBatch) -> None:
         self._prefix_count -= len(self._batch_prefixes.pop(batch, ()))
 
-    def _track_batch(self, record: BatchRecord, now: float) -> list[Shard]:
+    def _list_shards(self, record: BatchRecord) -> list[Shard]:
+        routes = self._cipher.open_routes(record.sealed_routes, record.batch.object.reference.key)
+        return self._shards.select_shards(record.shard_indexes, routes)
+
+    def _track_batch(self, record: BatchRecord, shards: list[Shard], now: float) -> None:
         batch = self.batches[record.batch.number] = UncompactedBatch(record, now)
         if record.is_bulk:
             upload_seconds = record.batch.object.reference.size / BULK_BYTES_PER_SECOND
             self.bulk_end_time = max(self.bulk_end_time, now + upload_seconds)
-        routes = self._cipher.open_routes(record.sealed_routes, record.batch.object.reference.key)
-        shards = self._shards.select_shards(record.shard_indexes, routes)
-        shards = [shard for shard in shards if shard.record.compacted_batch_number < record.batch.number]
         for shard in shards:
             shard.batches.append(batch)
         batch.shards, batch.uncompacted_count = shards, len(shards)
-        return shards
 
     def advance_shard(self, shard: Shard) -> None:
         """Release the batches that `shard.record.compacted_batch_number` has reached."""
-        while shard.batches and shard.batches[0].record.batch.number <= shard.record.compacted_batch_number:
-            batch = shard.batches.popleft()
+        batches, compacted_number = shard.batches, shard.record.compacted_batch_number
+        while batches and batches[0].record.batch.number <= compacted_number:
+            batch = batches.popleft()
             batch.uncompacted_count -= 1
             if batch.uncompacted_count == 0:
                 self._release_batch(batch)

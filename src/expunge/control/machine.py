@@ -104,7 +104,6 @@ class ControlMachine:
         self.transitions.record_new_records([shard for shard in self.shards if shard.batches], now)
         for key in list_registration_keys(stored):  # The takeover has waited for their leases.
             self.write_batch.save(key, None)
-        self.publisher = ModelPublisher(self.write_batch, self.trainers, self.predictors, self.transitions, leader_term)
         self.adopter = JobAdopter(
             self.write_batch, stored, self.header, self.shards, self.trainers, self.transitions, now
         )
@@ -118,6 +117,15 @@ class ControlMachine:
             self.transitions,
             self._create_job,
         )
+        self.publisher = ModelPublisher(
+            self.write_batch,
+            self.trainers.attempts,
+            self.erasures,
+            self.dispatcher.conditions,
+            self.predictors,
+            self.transitions,
+            leader_term,
+        )
         self.ensembles = EnsembleManager(
             config, state, self.versions, self.ingest, self.predictors, self.transitions, self._handle_catalog_change
         )
@@ -125,6 +133,8 @@ class ControlMachine:
         # The leader writes a commit watermark to the ledger while the required number is above the written one.
         self.required_watermark = CommitWatermark(0, self.header.ledger_head)
         self.commit_watermark = 0
+        # The ids that the leader has received, and not yet admitted.
+        self.queued_id_count = 0
         self._timeout_check_time = -math.inf
         if self.header.format_version < CONTROL_STATE_FORMAT.version:
             self._start_migration()
@@ -382,7 +392,7 @@ class ControlMachine:
         self.publisher.advance_models(self.now, self.unix_time)
         if self.now >= self._timeout_check_time + TIMEOUT_CHECK_INTERVAL_SECONDS:
             self._handle_timeouts()
-        self.dispatcher.schedule_iteration(self.now, self.unix_time)
+        self.dispatcher.schedule_iteration(self.now, self.unix_time, self.queued_id_count)
         self.versions.finish_iteration(self.activation.list_activatable_snapshots())
         self.retention.record_archived_expiries(self.versions.header.version)
         self.erasures.finish_iteration(self.versions.header.version)

@@ -6,7 +6,7 @@ In order of priority:
    A failed audit overrides both.
 3. Never starve a shard: restart its job for later erasures only for a bounded time.
 4. Acknowledge as early as 2 and 3 allow, with a reserve of fences for individual erasures. A wave that is about to be
-   retrained anyway drops no shard.
+   retrained anyway drops no shard, and steady erasures drop few.
 5. Retrain once for all pending erasures of a shard. New data and purging keep a share of the slots.
 
 `scheduling/` applies them, and has the table of job classes. journal/decisions/scheduling.md has the measurements
@@ -32,6 +32,14 @@ MIN_FENCE_GAIN_SECONDS = 2
 MAX_FENCE_DELAY_SECONDS = 10
 # This share of the shards that may be dropped is kept for individual erasures.
 INDIVIDUAL_RESERVE_SHARE = 0.25
+# Steady erasures are fenced only while this share of the non-empty shards votes. The others wait for their retrains.
+STEADY_VOTING_SHARE = 0.975
+
+# Versions
+# The least time between two groups of models, and between two groups of fences for steady erasures. Each costs the
+# leader several messages to every node, so the time grows with their number.
+MIN_VERSION_INTERVAL_SECONDS = 0.1
+VERSION_INTERVAL_SECONDS_PER_NODE = 0.001
 
 # Waiting
 # Other work yields to erasures for this long.
@@ -68,6 +76,8 @@ INGEST_JOBS_PER_SECOND = 40
 # it. A job's cost hardly depends on its new records, so this is as long as a vote within 10 s permits.
 SUMMED_INGEST_INTERVAL_SECONDS = 6
 MIN_INGEST_INTERVAL_SECONDS = 1.5
+# Each job costs the leader time, so above this rate the shards queue, unless too many batches wait for them.
+MAX_INGEST_JOBS_PER_SECOND = 175
 
 
 class JobPriority(NamedTuple):
@@ -212,13 +222,13 @@ def _get_max_fence_sequence(shard: Shard) -> int:
     return attempt.job.snapshot.erasure_sequence if attempt else shard.unenforced[-1].sequence
 
 
-def _list_unenforced_shards(erasure: Erasure) -> list[Shard]:
+def list_unenforced_shards(erasure: Erasure) -> list[Shard]:
     return [shard for shard in erasure.shards if shard.record.required_sequence < erasure.sequence]
 
 
 def select_deadline_fences(erasure: Erasure) -> list[Fence]:
     """Return the fences that enforce `erasure`, whatever they do to the vote and to running jobs."""
-    shards = _list_unenforced_shards(erasure)
+    shards = list_unenforced_shards(erasure)
     return [Fence(shard, max(erasure.sequence, _get_max_fence_sequence(shard))) for shard in shards]
 
 
@@ -237,19 +247,19 @@ def compute_minimum_voter_counts(config: Config, nonempty_count: int) -> tuple[i
     return floor_count, floor_count + math.ceil(max(0, nonempty_count - floor_count) * INDIVIDUAL_RESERVE_SHARE)
 
 
-def is_swap_imminent(erasure: Erasure, remaining_seconds: float, now: float) -> bool:
-    """Return whether clean models should enforce `erasure` about as soon as fences would.
+def is_swap_imminent(age_seconds: float, remaining_seconds: float) -> bool:
+    """Return whether clean models should enforce an erasure of `age_seconds` about as soon as fences would.
 
     `remaining_seconds` is an estimate that knows nothing of failing jobs, so it is trusted only for a bounded time.
     """
-    return remaining_seconds < MIN_FENCE_GAIN_SECONDS and now - erasure.received_time < MAX_FENCE_DELAY_SECONDS
+    return remaining_seconds < MIN_FENCE_GAIN_SECONDS and age_seconds < MAX_FENCE_DELAY_SECONDS
 
 
 def select_early_fences(erasure: Erasure, max_count: int) -> list[Fence]:
     """Return at most `max_count` fences that complete the enforcement of `erasure`, or none."""
     if erasure.unenforced_count > max_count:
         return []
-    shards = _list_unenforced_shards(erasure)
+    shards = list_unenforced_shards(erasure)
     if any(shard.is_promotion_pending for shard in shards):
         return []  # That ensemble has no voter to spare.
     # A shard that returned to a backlog retrains first, or a steady stream would keep it out for ever.
@@ -290,8 +300,11 @@ def is_speculation_due(shard: Shard, attempt: Attempt, expected_seconds: float, 
     """A long job gets no speculative attempt: the timeout of a dead trainer costs it little, and a second run much."""
     if shard.speculative_attempt is not None or expected_seconds > MAX_SHORT_JOB_SECONDS:
         return False
-    delay_seconds = SLACK_FACTOR * max(DISPATCH_SECONDS, expected_seconds)
-    return now >= max(attempt.start_time, attempt.progress_time) + delay_seconds
+    return now >= max(attempt.start_time, attempt.progress_time) + get_late_job_seconds(expected_seconds)
+
+
+def get_late_job_seconds(expected_seconds: float) -> float:
+    return SLACK_FACTOR * max(DISPATCH_SECONDS, expected_seconds)
 
 
 def compute_ingest_job_rate(shards: list[Shard], slot_count: int) -> float:

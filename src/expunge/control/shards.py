@@ -19,8 +19,10 @@ from expunge.catalog import Catalog, create_default_catalog
 from expunge.config import Config
 from expunge.control.erasure.tracker import ErasureTracker
 from expunge.control.ingest import MAX_SHARD_BATCHES, IngestTracker
+from expunge.control.nodes.attempt_index import list_earlier_attempts
 from expunge.control.nodes.trainers import TRAINER_TIMEOUT_SECONDS, Trainer, TrainerPool
 from expunge.control.scheduler import (
+    MIN_JOB_TIMEOUT_SECONDS,
     get_job_timeout_seconds,
     get_restart_delay_seconds,
     get_train_attempt,
@@ -164,6 +166,7 @@ class ShardTransitions:
         trainer = self._trainers.select_trainer(shard, job, now)
         self._trainers.assign_job(shard, job, trainer)
         shard.attempt = Attempt(job, trainer.id, now)
+        self._trainers.attempts.add_attempt(shard, shard.attempt)
         if job.is_pipelined:
             self._trainers.release_slot_early(shard.attempt)
         return shard.attempt
@@ -177,10 +180,12 @@ class ShardTransitions:
     def open_speculative_attempt(self, shard: Shard, job: Job, trainer: Trainer, now: float) -> None:
         self._trainers.assign_job(shard, job, trainer, is_speculative=True)
         shard.speculative_attempt = Attempt(job, trainer.id, now)
+        self._trainers.attempts.add_attempt(shard, shard.speculative_attempt)
 
     def adopt_attempt(self, shard: Shard, job: Job, trainer_id: str, now: float) -> None:
         self._trainers.adopt_job(shard, job, self._trainers.trainers[trainer_id])
         shard.attempt = Attempt(job, trainer_id, now, is_adopted=True)
+        self._trainers.attempts.add_attempt(shard, shard.attempt)
 
     def _record_closed_attempt(self, shard: Shard, attempt: Attempt) -> None:
         shard.record.closed_attempt_id = max(shard.record.closed_attempt_id, attempt.job.attempt_id)
@@ -240,6 +245,7 @@ class ShardTransitions:
             shard.last_node_name = result.checkpoint_node_name or self._trainers.trainers[attempt.trainer_id].node_name
             self._trainers.release_slot(attempt)
             attempt.result, attempt.finish_time = result, now
+            self._trainers.attempts.record_result(attempt)
             if not shard.is_built:  # No predictor loads the model.
                 self.publish_model(shard, attempt, result, now, unix_time)
 
@@ -480,10 +486,7 @@ class ShardTransitions:
 
     def fail_hung_jobs(self, now: float) -> None:
         """P7: a trainer whose job thread hangs keeps polling, so its silence cannot end the attempt."""
-        for shard in list(self._trainers.open_shards.values()):
-            attempt = shard.attempt
-            if attempt is None or attempt.result is not None:
-                continue
+        for attempt, shard in list_earlier_attempts(self._trainers.attempts.running, now - MIN_JOB_TIMEOUT_SECONDS):
             self.fail_job_if_hung(shard, attempt, get_job_timeout_seconds(shard, attempt.job.kind), now)
 
     def fail_job_if_hung(self, shard: Shard, attempt: Attempt, timeout_seconds: float, now: float) -> None:

@@ -6,6 +6,7 @@ from expunge import protocol
 from expunge.config import ClusterConfig, Config
 from expunge.control import events
 from expunge.control.leader import term as leader
+from expunge.control.leader.admission import MAX_ENTRY_TOMBSTONES
 from expunge.control.leader.term import Leader
 from expunge.control.machine import ControlMachine
 from expunge.errors import NotLeaderError, OverloadedError, UnavailableError
@@ -183,3 +184,21 @@ def test_time_in_the_socket_of_a_stalled_leader_counts_and_clock_skew_does_not(
     driver.send_event(events.RequestReceived(protocol.SubmitErasures(SUBMISSION.erasures, sent_at), "gateway"))
     driver.start_admission_commit(*driver.take_commands(events.ReadFinishedErasures))
     assert driver.machine.erasures.get_details("erasure").status.received_at == expected_received_at
+
+
+def test_small_submission_overtakes_a_wave_and_the_queue_is_reported_to_the_scheduler(driver):
+    id_counts = {"first": MAX_ENTRY_TOMBSTONES, "second": MAX_ENTRY_TOMBSTONES, "third": 100, "individual": 1}
+    for name, count in id_counts.items():
+        request = protocol.ErasureRequest(name, 0, bytes(TOMBSTONE_BYTES * count), bytes(2 * count))
+        driver.send_event(events.RequestReceived(protocol.SubmitErasures([request]), name))
+    for lookup in driver.take_commands(events.ReadFinishedErasures):
+        driver.send_event(events.FinishedErasuresRead(lookup.lookup_id, {}))
+    for names in (["first"], ["individual", "second"], ["third"]):
+        assert driver.machine.queued_id_count == sum(id_counts.values())
+        (append,) = driver.take_commands(events.AppendEntry)
+        assert [erasure.id for erasure in append.entry.erasures] == names
+        driver.send_event(events.EntryAppended(LedgerHead(append.entry.sequence, b"digest")))
+        driver.send_event(events.Tick())
+        driver.finish_commit()
+        id_counts = {name: count for name, count in id_counts.items() if name not in names}
+    assert driver.machine.queued_id_count == 0

@@ -5,7 +5,7 @@ from collections import Counter
 import pytest
 
 from expunge.control.nodes.trainers import TRAINER_TIMEOUT_SECONDS, SlotKind
-from expunge.control.scheduling.waiting_shards import MAX_LOCALITY_DELAY_SECONDS
+from expunge.control.scheduler import MAX_YIELD_SECONDS
 from tests.support.control import TICK_SECONDS, ControlDriver
 
 LARGE_SHARDS = {"training_seconds": 0.03, "record_count": 300_000}
@@ -80,7 +80,7 @@ def test_job_waits_for_an_owner_only_for_a_bounded_time():
     while job := trainer.slots.get(SlotKind.TRAINING):
         assert is_local(driver, trainer, job)
         driver.run_iteration(driver.create_result(job))
-    driver.advance_time(MAX_LOCALITY_DELAY_SECONDS)
+    driver.advance_time(MAX_YIELD_SECONDS)
     assert not is_local(driver, trainer, trainer.slots[SlotKind.TRAINING])
 
 

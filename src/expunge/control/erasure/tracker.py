@@ -112,6 +112,8 @@ class ErasureTracker:
         self.last_clean_sequence = 0
         # The promoted shards with an erasure above their trained sequence.
         self.untrained_shards: dict[int, Shard] = {}
+        # An ordered set of the shards of all ensembles with an individual erasure above their trained sequence.
+        self.individual_shards: dict[Shard, None] = {}
         # When an erasure was last acknowledged after its deadline. It is durable, so that a new leader reports it too.
         self.last_deadline_miss_at = next(load_values(stored, LAST_DEADLINE_MISS_KEY, float), None)
         self.wave = WaveCounters()
@@ -212,6 +214,8 @@ class ErasureTracker:
             if shard.record.trained_sequence < status.sequence:
                 shard.untrained.append(erasure)
                 needs_job = True
+                if is_individual:
+                    self.individual_shards[shard] = None
                 # An ensemble that could not answer at the admission delays only the purge.
                 if shard.ready_sequence < status.sequence:
                     erasure.untrained_count += 1
@@ -303,6 +307,8 @@ class ErasureTracker:
         for erasure in _pop_erasures(shard.unclean, shard.record.clean_sequence):
             erasure.unclean_count -= 1
             self._advance_erasure(erasure, unix_time)
+        if not shard.has_individual_erasure:
+            self.individual_shards.pop(shard, None)
         if not shard.untrained:
             self.untrained_shards.pop(shard.record.index, None)
 

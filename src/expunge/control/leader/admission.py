@@ -78,7 +78,8 @@ class ErasureAdmission:
         self._key_fingerprint = key_fingerprint
         self._commands = commands
         self._commit_number = machine.leader_term
-        self._queue: deque[_Submission] = deque()
+        # The submissions of up to MAX_INDIVIDUAL_ID_COUNT ids have their own queue, so that they overtake a wave.
+        self._queues = self._small_queue, self._large_queue = deque[_Submission](), deque[_Submission]()
         self._group: _Group | None = None
         # The groups in step 4, each with the commit that it waits for.
         self._admitted_groups: deque[tuple[int, _Group]] = deque()
@@ -96,7 +97,7 @@ class ErasureAdmission:
     def list_callers(self) -> list[Caller]:
         """Return the callers that have no reply yet."""
         groups = [*(group for _, group in self._admitted_groups), *filter(None, [self._group])]
-        submissions = itertools.chain(*(group.submissions for group in groups), self._queue)
+        submissions = itertools.chain(*(group.submissions for group in groups), *self._queues)
         return [submission.caller for submission in submissions]
 
     def submit_erasures(self, request: SubmitErasures, caller: Caller, unix_time: float) -> None:
@@ -122,7 +123,9 @@ class ErasureAdmission:
         ]
         routes = {item.id: item.routes for item in request.erasures if item.routes}
         lookup = self._start_lookup(erasures)
-        self._queue.append(_Submission(caller, erasures, tombstone_count, lookup, routes, unix_time))
+        queue = self._small_queue if tombstone_count <= MAX_INDIVIDUAL_ID_COUNT else self._large_queue
+        queue.append(_Submission(caller, erasures, tombstone_count, lookup, routes, unix_time))
+        self._machine.queued_id_count += tombstone_count
         self._queued_tombstone_count += tombstone_count
         self._has_new_submission = self._are_erasures_individual()
 
@@ -131,7 +134,7 @@ class ErasureAdmission:
         self._has_new_submission = False
         submissions: list[_Submission] = []
         if self._are_erasures_individual():
-            submissions += self._queue
+            submissions += self._small_queue
             submissions += self._group.submissions if self._group and not self._group.is_committing else ()
         table, sequence = self._machine.shards, self._machine.header.ledger_head.sequence + 1
         self._machine.publisher.announce_fences(
@@ -173,6 +176,7 @@ class ErasureAdmission:
             self._start_traces(group, new_erasures)
         group.statuses |= {key: erasure.record.status for key, erasure in group.tracked_erasures.items()}
         group.is_ready_for_iteration, group.is_committing = False, True
+        self._machine.queued_id_count -= sum(submission.tombstone_count for submission in group.submissions)
         return True
 
     def _start_traces(self, group: _Group, new_erasures: dict[str, Erasure]) -> None:
@@ -214,15 +218,19 @@ class ErasureAdmission:
         return lookup
 
     def _take_submissions(self) -> list[_Submission]:
-        """Remove the submissions for one entry from the queue, up to the first whose lookup has no result."""
+        """Remove the submissions for one entry from each queue, up to the first whose lookup has no result.
+
+        Each queue has the limits for itself, so that neither can starve the other.
+        """
         submissions: list[_Submission] = []
-        tombstone_count = erasure_count = 0
-        while self._queue and self._queue[0].lookup.statuses is not None:
-            if tombstone_count >= MAX_ENTRY_TOMBSTONES or erasure_count >= MAX_ENTRY_ERASURES:
-                break
-            submissions.append(self._queue.popleft())
-            tombstone_count += submissions[-1].tombstone_count
-            erasure_count += len(submissions[-1].erasures)
+        for queue in self._queues:
+            tombstone_count = erasure_count = 0
+            while queue and queue[0].lookup.statuses is not None:
+                if tombstone_count >= MAX_ENTRY_TOMBSTONES or erasure_count >= MAX_ENTRY_ERASURES:
+                    break
+                submissions.append(queue.popleft())
+                tombstone_count += submissions[-1].tombstone_count
+                erasure_count += len(submissions[-1].erasures)
         return submissions
 
     def _start_group(self) -> None:
@@ -259,6 +267,7 @@ class ErasureAdmission:
             group.is_ready_for_iteration = True
         else:
             # The status of a finished erasure is final, so even a deposed leader may report it.
+            self._machine.queued_id_count -= sum(submission.tombstone_count for submission in group.submissions)
             self._answer_group(group)
             self._finish_group()
 

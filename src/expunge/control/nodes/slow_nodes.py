@@ -32,15 +32,24 @@ class JobOutcomes:
     def __init__(self) -> None:
         # By node name: the time of each sample, and whether its job was overdue.
         self._samples: dict[str, deque[tuple[float, bool]]] = defaultdict(lambda: deque(maxlen=SAMPLE_COUNT))
+        # Unless it is true, no node has enough overdue samples to be slow.
+        self._may_have_slow_node = False
 
     def record_outcome(self, node_name: str, was_overdue: bool, now: float) -> None:
-        self._samples[node_name].append((now, was_overdue))
+        samples = self._samples[node_name]
+        if samples and samples[-1][0] + SAMPLE_RETENTION_SECONDS < now:
+            samples.clear()
+        samples.append((now, was_overdue))
+        self._may_have_slow_node |= was_overdue and 2 * sum(sample[1] for sample in samples) > SAMPLE_COUNT
 
     def list_slow_nodes(self, now: float) -> list[str]:
+        if not self._may_have_slow_node:
+            return []
         for name, samples in list(self._samples.items()):
             if samples[-1][0] + SAMPLE_RETENTION_SECONDS < now:
                 del self._samples[name]
         counts = {name: sum(was_overdue for _, was_overdue in samples) for name, samples in self._samples.items()}
         timely_node_count = sum(not count for count in counts.values())
         slow_names = [name for name, count in counts.items() if 2 * count > SAMPLE_COUNT]
+        self._may_have_slow_node = bool(slow_names)
         return slow_names if 2 * timely_node_count >= len(counts) else []

@@ -3,15 +3,17 @@
 import enum
 import math
 import statistics
-from collections import Counter, deque
-from collections.abc import Iterable
+from collections import deque
+from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from itertools import chain
 
 from expunge.config import NodeConfig
+from expunge.control.nodes.attempt_index import AttemptIndex, list_earlier_attempts
 from expunge.control.nodes.slow_nodes import JobOutcomes, is_overdue
 from expunge.control.replicas import get_layout, rank_nodes
-from expunge.control.scheduler import MAX_SHORT_JOB_SECONDS, is_bound_by_reads
+from expunge.control.scheduler import MAX_SHORT_JOB_SECONDS, get_late_job_seconds, is_bound_by_reads
+from expunge.control.scheduling.timers import TimerHeap
 from expunge.control.state.entities import Attempt, Shard
 from expunge.errors import AttemptClosedError
 from expunge.formats import get_shard_group
@@ -69,16 +71,25 @@ class TrainerPool:
         self._are_segments_on_nodes = are_segments_on_nodes
         self.trainers: dict[str, Trainer] = {}
         self._layout = get_layout([])
-        self._trainer_counts: Counter[str] = Counter()
+        # By shard index, the owners of the segments in `_layout`.
+        self._segment_nodes: dict[int, tuple[str, ...]] = {}
+        # By node name and trainer id.
+        self._node_trainers: dict[str, dict[str, Trainer]] = {}
+        # Each trainer either has a timer for the time when it would become unresponsive, or is among the silent ones.
+        self._contact_timers = TimerHeap[str]()
+        self._silent_trainers: dict[str, Trainer] = {}
         # By node name and trainer id. A node without a free slot has no key.
         self._free_trainers: dict[SlotKind, dict[str, dict[str, Trainer]]] = {kind: {} for kind in SlotKind}
         self._free_slot_counts = dict.fromkeys(SlotKind, 0)
+        # For the same nodes: see `get_node_loads`.
+        self._node_loads: dict[SlotKind, dict[str, int]] = {kind: {} for kind in SlotKind}
         # The workers' part of `trainers` and of `_free_slot_counts`.
         self._worker_trainer_count = 0
         self._free_worker_slot_counts = dict.fromkeys(SlotKind, 0)
         # The shards that have an `attempt`, and those that also have a `speculative_attempt`, by that attempt's id.
         self.open_shards: dict[int, Shard] = {}
         self.speculative_shards: dict[int, Shard] = {}
+        self.attempts = AttemptIndex()
         # Ordered sets: the shards whose attempt has closed, and the attempts that have left their slot or ended.
         self._closed_shards: dict[Shard, None] = {}
         self._released_attempts: dict[Attempt, None] = {}
@@ -96,30 +107,59 @@ class TrainerPool:
     def record_poll(self, request: PollJobs, now: float) -> None:
         if request.trainer_id not in self.trainers:
             trainer = self.trainers[request.trainer_id] = Trainer(request.trainer_id, request.node_name, now)
-            self._trainer_counts[request.node_name] += 1
+            self._node_trainers.setdefault(trainer.node_name, {})[trainer.id] = trainer
+            self._contact_timers.set_timer(trainer.id, now + UNRESPONSIVE_SECONDS)
             self._worker_trainer_count += is_worker_name(request.node_name)
             self._update_free_slots(trainer)
         self.trainers[request.trainer_id].contact_time = now
 
     def list_timed_out_trainers(self, now: float) -> list[Trainer]:
-        return [trainer for trainer in self.trainers.values() if now > trainer.contact_time + TRAINER_TIMEOUT_SECONDS]
+        trainers = self._list_silent_trainers(now)
+        return [trainer for trainer in trainers if now > trainer.contact_time + TRAINER_TIMEOUT_SECONDS]
+
+    def _list_silent_trainers(self, now: float) -> list[Trainer]:
+        """Return the unresponsive trainers, and those that have polled again and are still suspended for it."""
+        for trainer_id in self._contact_timers.take_expired_keys(now):
+            if (trainer := self.trainers.get(trainer_id)) is None:
+                continue
+            if now > trainer.contact_time + UNRESPONSIVE_SECONDS:
+                self._silent_trainers[trainer_id] = trainer
+            else:
+                self._contact_timers.set_timer(trainer_id, trainer.contact_time + UNRESPONSIVE_SECONDS)
+        return list(self._silent_trainers.values())
+
+    def count_nodes(self) -> int:
+        """Return the number of the nodes and workers that have a trainer."""
+        return len(self._node_trainers)
 
     def remove_trainer(self, trainer: Trainer) -> None:
         """The caller has closed the attempts of the trainer's jobs."""
         del self.trainers[trainer.id]
-        self._trainer_counts -= Counter([trainer.node_name])
+        self._silent_trainers.pop(trainer.id, None)
+        del self._node_trainers[trainer.node_name][trainer.id]
+        if not self._node_trainers[trainer.node_name]:
+            del self._node_trainers[trainer.node_name]
         self._worker_trainer_count -= is_worker_name(trainer.node_name)
         trainer.is_suspended = True
         self._update_free_slots(trainer)
 
     def reconcile_trainers(self, now: float) -> None:
         """Suspend the unresponsive trainers, and all but one of each slow node, whose jobs show when it recovers."""
-        for shard in self.open_shards.values():
-            if (attempt := shard.attempt) and is_overdue(now - attempt.start_time, self.estimate_job_seconds(shard)):
+        for attempt, shard in self.list_late_attempts(now):
+            if not attempt.has_outcome and is_overdue(now - attempt.start_time, self.estimate_job_seconds(shard)):
                 self.record_outcome(shard, attempt, now, was_overdue=True)
-        self.slow_node_names, active_slow_names = frozenset(self._outcomes.list_slow_nodes(now)), set()
-        for trainer in self.trainers.values():
-            is_suspended = now > trainer.contact_time + UNRESPONSIVE_SECONDS or trainer.node_name in active_slow_names
+        previous_slow_names, self.slow_node_names = self.slow_node_names, frozenset(self._outcomes.list_slow_nodes(now))
+        trainers: dict[str, Trainer] = {}
+        for name in sorted(previous_slow_names | self.slow_node_names):
+            trainers |= self._node_trainers.get(name, {})
+        trainers |= {trainer.id: trainer for trainer in self._list_silent_trainers(now)}
+        active_slow_names = set()
+        for trainer in trainers.values():
+            is_silent = now > trainer.contact_time + UNRESPONSIVE_SECONDS
+            if not is_silent and trainer.id in self._silent_trainers:
+                del self._silent_trainers[trainer.id]
+                self._contact_timers.set_timer(trainer.id, trainer.contact_time + UNRESPONSIVE_SECONDS)
+            is_suspended = is_silent or trainer.node_name in active_slow_names
             if not is_suspended and trainer.node_name in self.slow_node_names:
                 active_slow_names.add(trainer.node_name)
             if is_suspended != trainer.is_suspended:
@@ -159,18 +199,18 @@ class TrainerPool:
     def count_busy_slots(self) -> int:
         return sum(SlotKind.TRAINING in trainer.slots for trainer in self.trainers.values())
 
-    def list_free_trainers(self, kind: JobKind) -> list[Trainer]:
-        return [trainer for by_id in self._get_free_trainers(kind).values() for trainer in by_id.values()]
+    def iterate_free_trainers(self, kind: JobKind) -> Iterator[Trainer]:
+        return (trainer for by_id in self._get_free_trainers(kind).values() for trainer in by_id.values())
 
-    def get_node_loads(self, kind: JobKind) -> dict[str, int]:
+    def get_node_loads(self, kind: JobKind) -> Mapping[str, int]:
         """Return, for each node with a free slot, the running jobs with which a job of `kind` would share its speed.
 
         A node's rewrites share its disk, whereas each training slot has a core.
         """
-        free_trainers = self._get_free_trainers(kind)
-        if kind != "rewrite":
-            return dict.fromkeys(free_trainers, 0)
-        return {name: self._trainer_counts[name] - len(by_id) for name, by_id in free_trainers.items()}
+        loads = self._node_loads[JOB_SLOT_KINDS[kind]]
+        if self._are_workers_excluded(kind):
+            return {name: load for name, load in loads.items() if not is_worker_name(name)}
+        return loads
 
     def _update_free_slots(self, trainer: Trainer) -> None:
         for slot_kind, free_trainers in self._free_trainers.items():
@@ -186,15 +226,24 @@ class TrainerPool:
             change = 1 if is_free else -1
             self._free_slot_counts[slot_kind] += change
             self._free_worker_slot_counts[slot_kind] += change * is_worker_name(trainer.node_name)
+        name = trainer.node_name
+        for slot_kind, loads in self._node_loads.items():
+            if free_count := len(self._free_trainers[slot_kind].get(name, ())):
+                loads[name] = len(self._node_trainers[name]) - free_count if slot_kind is SlotKind.REWRITE else 0
+            else:
+                loads.pop(name, None)
 
     # Locality
 
     def set_storage_nodes(self, nodes: Iterable[NodeConfig]) -> None:
-        self._layout = get_layout(nodes)
+        if (layout := get_layout(nodes)) is not self._layout:
+            self._layout, self._segment_nodes = layout, {}
 
     def list_segment_nodes(self, shard: Shard) -> tuple[str, ...]:
         """Return the nodes that own the shard's segments, whether or not they have a live trainer."""
-        return self._layout.select_owners(get_shard_group(shard.record.index))
+        if (names := self._segment_nodes.get(index := shard.record.index)) is None:
+            names = self._segment_nodes[index] = self._layout.select_owners(get_shard_group(index))
+        return names
 
     def get_preferred_node(self, shard: Shard) -> str:
         """Return the node that has both the shard's last checkpoints and its segments, or an empty string."""
@@ -203,7 +252,7 @@ class TrainerPool:
     def can_read_locally(self, shard: Shard) -> bool:
         """Return whether any trainer, free or not, has the shard's segments on its own node."""
         owner_names = self.list_segment_nodes(shard)
-        return self._are_segments_on_nodes and not self._trainer_counts.keys().isdisjoint(owner_names)
+        return self._are_segments_on_nodes and not self._node_trainers.keys().isdisjoint(owner_names)
 
     def select_trainer(self, shard: Shard, job: Job, now: float) -> Trainer:
         """Return a free trainer, preferably one without a penalty on the shard's home node, or else on an owner.
@@ -226,7 +275,7 @@ class TrainerPool:
         """Return a free trainer on another node than that of `attempt`, since a whole machine may be slow or dead."""
         late_node_name = self.trainers[attempt.trainer_id].node_name
         node_names = [name for name in self.list_segment_nodes(shard) if name != late_node_name]
-        if not is_bound_by_reads(shard) or self._trainer_counts.keys().isdisjoint(node_names):
+        if not is_bound_by_reads(shard) or self._node_trainers.keys().isdisjoint(node_names):
             node_names += [name for name in self._free_trainers[SlotKind.TRAINING] if name != late_node_name]
         return self._find_free_trainer(node_names, SlotKind.TRAINING, now)
 
@@ -293,12 +342,14 @@ class TrainerPool:
     def release_attempt(self, shard: Shard, attempt: Attempt) -> None:
         """Release the shard's only attempt."""
         self.release_slot(attempt)
+        self.attempts.remove_attempt(attempt)
         del self.open_shards[attempt.job.attempt_id]
         self._closed_shards[shard] = None
 
     def release_competing_attempt(self, shard: Shard, kept_attempt: Attempt, closed_attempt: Attempt) -> None:
         """Release one of the shard's two attempts."""
         self.release_slot(closed_attempt)
+        self.attempts.remove_attempt(closed_attempt)
         for attempt in (kept_attempt, closed_attempt):
             self.open_shards.pop(attempt.job.attempt_id, None)
             self.speculative_shards.pop(attempt.job.attempt_id, None)
@@ -333,6 +384,14 @@ class TrainerPool:
 
     def estimate_job_seconds(self, shard: Shard) -> float:
         """Return the expected duration of an erasure job. The median includes the reads, the writes and the load."""
+        return max(self._compute_median_job_seconds(), shard.full_training_seconds)
+
+    def list_late_attempts(self, now: float) -> list[tuple[Attempt, Shard]]:
+        """Return the short train jobs that would be late if they were expected to take the median duration."""
+        start_time = now - get_late_job_seconds(self._compute_median_job_seconds())
+        return list_earlier_attempts(self.attempts.short_train_jobs, start_time)
+
+    def _compute_median_job_seconds(self) -> float:
         if self._median_job_seconds is None:
             self._median_job_seconds = statistics.median(self._job_durations)
-        return max(self._median_job_seconds, shard.full_training_seconds)
+        return self._median_job_seconds

@@ -18,13 +18,14 @@ from expunge.control.erasure.tracker import ErasureTracker
 from expunge.control.ingest import MAX_UNCOMPACTED_BATCHES, IngestTracker
 from expunge.control.nodes.trainers import JOB_SLOT_KINDS, SlotKind, TrainerPool
 from expunge.control.scheduling import job_classes
+from expunge.control.scheduling.erasure_load import ErasureLoad
 from expunge.control.scheduling.fair_queue import FairQueue
 from expunge.control.scheduling.fences import FencePolicy
-from expunge.control.scheduling.job_classes import JOB_CLASSES, ClusterConditions, JobClass
+from expunge.control.scheduling.job_classes import ELIGIBLE_CLASSES, JOB_CLASSES, ClusterConditions, JobClass
 from expunge.control.scheduling.timers import TimerHeap
 from expunge.control.scheduling.waiting_shards import create_arrival_priority
 from expunge.control.shards import ShardTransitions
-from expunge.control.state.entities import Attempt, Shard
+from expunge.control.state.entities import Attempt, Erasure, Shard
 from expunge.control.state.shard_table import ShardTable
 from expunge.control.versions.tracker import VersionTracker
 from expunge.protocol import Job, JobKind
@@ -57,16 +58,17 @@ class Dispatcher:
         self._create_job = create_job
         schedule, audit_seconds = scheduler.create_ingest_schedule(len(shards)), config.training.audit_interval_seconds
         self.conditions = ClusterConditions(audit_seconds, shards.pending_copy_counts, schedule, schedule)
-        self.timers = TimerHeap()
+        self.timers = TimerHeap[tuple[int, str]]()
         # A rewrite that is ready goes before its shard's next train job, so its queue is first.
         self._queues = {slot_kind: self._create_queue(slot_kind) for slot_kind in (SlotKind.REWRITE, SlotKind.TRAINING)}
         self.class_queues = {job_class: self._queues[JOB_SLOT_KINDS[job_class.kind]] for job_class in JOB_CLASSES}
+        self._backlogs = {item: queue.flows[item].backlog for item, queue in self.class_queues.items()}
         self.started_job_counts = {job_class.name: 0 for job_class in JOB_CLASSES}
         self._unix_time = 0.0
-        self._reconcile_time = -math.inf
+        self._reconcile_time = self._steady_fence_time = -math.inf
         self._ingest_jobs_per_second: float = scheduler.INGEST_JOBS_PER_SECOND
-        # The promoted shards with a pending erasure of a wave, and the shards whose ready times assumed a wave.
-        self._wave_shards: set[Shard] = set()
+        self._load = ErasureLoad(self.conditions, erasures, trainers)
+        # The shards whose ready times assumed a wave or steady erasures.
         self._deferred_shards: dict[Shard, None] = {}
         self.apply_catalog()
 
@@ -80,7 +82,7 @@ class Dispatcher:
             self._config, self._shards.promoted, self._versions, self._erasures, self._transitions, self._handle_fence
         )
         self._reconcile_time = -math.inf
-        self._wave_shards.clear()
+        self._load.wave_shards.clear()
         self._transitions.changed_shards.update(dict.fromkeys(self._shards))
         for queue in self._queues.values():
             queue.clear_jobs()
@@ -90,33 +92,34 @@ class Dispatcher:
                 priority = create_arrival_priority(shard, attempt.start_time)
                 self.class_queues[job_class].add_running_job(shard, attempt, job_class, priority)
 
-    def schedule_iteration(self, now: float, unix_time: float) -> None:
+    def schedule_iteration(self, now: float, unix_time: float, queued_id_count: int) -> None:
+        """`queued_id_count` ids wait for their admission."""
         self._advance_time(now, unix_time)
-        admitted_erasures = self._erasures.take_admitted_erasures()
+        conditions, admitted_erasures = self.conditions, self._erasures.take_admitted_erasures()
         self._fences.start_iteration(admitted_erasures, now, unix_time)
-        erased_shards = dict.fromkeys(
-            shard for erasure in admitted_erasures for shard in erasure.shards if shard in self._shards
-        )
-        shards = erased_shards | {shard: None for shard in self._trainers.take_closed_shards() if shard in self._shards}
+        erased_shards = self._select_affected_shards(admitted_erasures)
+        self._update_load(admitted_erasures, erased_shards)
         for shard in erased_shards:
             self._cancel_superseded_job(shard)
+        closed_shards = {shard: None for shard in self._trainers.take_closed_shards() if shard in self._shards}
         self._fences.fence_due_erasures()
-        self._update_wave(shards)
+        self._update_load([], closed_shards)
+        conditions.are_retrains_held = self._load.should_hold_retrains(
+            queued_id_count, len(self._shards.promoted), self._config.erasure.deadline_seconds
+        )
         is_reconciliation_due = now >= self._reconcile_time + RECONCILE_INTERVAL_SECONDS
         if is_reconciliation_due:
             self._reconcile_conditions()
-        for shard in shards:
+        for shard in erased_shards | closed_shards:
             self._reconcile_fence(shard)
             self._queue_shard(shard)
-        if admitted_erasures:
-            self._fences.fence_admitted_erasures(admitted_erasures, self._estimate_remaining_seconds())
-        if is_reconciliation_due and self._erasures.unenforced:
-            self._fences.fence_waiting_erasures(self._estimate_remaining_seconds())
+        self._fence_erasures(admitted_erasures, is_reconciliation_due)
         self._examine_changed_shards()
         for queue in self._queues.values():
             self._release_jobs()
             queue.start_jobs()
-            self.conditions.is_purge_waiting = self._count_waiting_shards(job_classes.WAVE_REWRITE) > 0
+            conditions.is_purge_waiting = self._count_waiting_shards(job_classes.WAVE_REWRITE) > 0
+        conditions.waiting_retrain_count = self._count_waiting_shards(job_classes.RETRAIN)
         if is_reconciliation_due:
             self._start_speculative_attempts()
 
@@ -145,21 +148,27 @@ class Dispatcher:
         for queue in self._queues.values():
             queue.advance_time()
 
-    def _update_wave(self, shards: dict[Shard, None]) -> None:
-        """`shards` are those whose pending erasures may have changed."""
-        self._wave_shards.difference_update(shards)
-        self._wave_shards.update(shard for shard in shards if shard.is_promoted and shard.is_in_wave)
-        has_backlog = len(self._erasures.untrained_shards) > len(self._trainers.trainers)
-        self.conditions.is_wave_running = has_backlog or bool(self._wave_shards)
-        if self._deferred_shards and not self.conditions.is_wave_running:
+    def _update_load(self, admitted_erasures: list[Erasure], shards: dict[Shard, None]) -> None:
+        conditions = self.conditions
+        was_wave_running, was_steady = conditions.is_wave_running, conditions.are_erasures_steady
+        self._load.update_conditions(admitted_erasures, shards)
+        if was_wave_running > conditions.is_wave_running or was_steady != conditions.are_erasures_steady:
             self._transitions.changed_shards.update(self._deferred_shards)
             self._deferred_shards = {}
 
     def _reconcile_conditions(self) -> None:
         conditions, promoted = self.conditions, self._shards.promoted
         self._reconcile_time = conditions.now
-        self._ingest_jobs_per_second = scheduler.compute_ingest_job_rate(promoted, len(self._trainers.trainers))
-        conditions.promoted_schedule = scheduler.create_ingest_schedule(len(promoted), self._ingest_jobs_per_second)
+        job_rate = scheduler.compute_ingest_job_rate(promoted, len(self._trainers.trainers))
+        conditions.promoted_schedule = scheduler.create_ingest_schedule(len(promoted), job_rate)
+        conditions.ingest_delay_factor = max(1, job_rate / scheduler.MAX_INGEST_JOBS_PER_SECOND)
+        # From a quarter of MAX_UNCOMPACTED_BATCHES on, each shard would get a rewrite job as well.
+        has_many_batches = scheduler.SLACK_FACTOR * conditions.batch_count >= MAX_UNCOMPACTED_BATCHES // 4
+        self._ingest_jobs_per_second = job_rate / (1 if has_many_batches else conditions.ingest_delay_factor)
+        conditions.version_interval_seconds = max(
+            scheduler.MIN_VERSION_INTERVAL_SECONDS,
+            scheduler.VERSION_INTERVAL_SECONDS_PER_NODE * self._trainers.count_nodes(),
+        )
         conditions.unpromoted_schedule = scheduler.create_ingest_schedule(len(self._shards) - len(promoted))
         margin_seconds = scheduler.get_margin_seconds(self._config.erasure.deadline_seconds)
         conditions.has_deadline_slack = (
@@ -192,6 +201,32 @@ class Dispatcher:
 
     # Shards
 
+    def _select_affected_shards(self, erasures: list[Erasure]) -> dict[Shard, None]:
+        """Return the shards of `erasures`, less the voters that keep their position in a wave's queue."""
+        shards = dict.fromkeys(itertools.chain.from_iterable(erasure.shards for erasure in erasures))
+        wave_shards, individual_shards = self._load.wave_shards, self._erasures.individual_shards
+        return {
+            shard: None
+            for shard in shards
+            if (shard.attempt or not shard.record.model or shard not in wave_shards or shard in individual_shards)
+            and shard in self._shards
+        }
+
+    def _fence_erasures(self, admitted_erasures: list[Erasure], is_reconciliation_due: bool) -> None:
+        conditions, fences = self.conditions, self._fences
+        if not self._erasures.unenforced:
+            return
+        fences.fence_individual_erasures(admitted_erasures, includes_waiting=is_reconciliation_due)
+        if not conditions.are_erasures_steady:
+            if admitted_erasures:
+                fences.fence_admitted_wave(admitted_erasures, self._estimate_remaining_seconds())
+            if is_reconciliation_due:
+                fences.fence_waiting_wave(self._estimate_remaining_seconds())
+        elif conditions.now >= self._steady_fence_time + conditions.version_interval_seconds:
+            self._steady_fence_time = conditions.now
+            has_slot_queue = bool(self._trainers.trainers) and not self._trainers.count_free_slots("train")
+            fences.fence_steady_erasures(has_slot_queue or conditions.are_retrains_held)
+
     def _reconcile_fence(self, shard: Shard) -> None:
         """An unpromoted shard is fenced as soon as an erasure names it, unless its promotion is pending."""
         if shard.has_priority:
@@ -206,6 +241,9 @@ class Dispatcher:
 
     def _cancel_superseded_job(self, shard: Shard) -> None:
         if (attempt := shard.attempt) and scheduler.should_cancel_job(shard, self.conditions.now):
+            is_periodic = attempt.job.kind == "rewrite" and shard.is_promoted and self.conditions.are_rewrites_periodic
+            if is_periodic and not shard.has_individual_erasure:
+                return
             if attempt.job.kind in ("audit", "copy"):
                 self._queues[SlotKind.TRAINING].requeue_job(attempt)
             self._transitions.cancel_job(shard, self.conditions.now)
@@ -235,15 +273,16 @@ class Dispatcher:
             conditions.last_crash_time = max(conditions.last_crash_time, shard.backoffs["train"].last_failure_time)
             if attempt is None:
                 self._transitions.request_reset(shard)
-        if conditions.is_wave_running:
+        if conditions.is_wave_running or conditions.are_erasures_steady:
             self._deferred_shards[shard] = None
         running_kind = attempt.job.kind if attempt else None
-        for job_class, queue in self.class_queues.items():
+        for job_class in ELIGIBLE_CLASSES[shard.is_promoted]:
             start_time = math.inf if job_class.kind == running_kind else job_class.compute_start_time(shard, conditions)
             if start_time <= conditions.now:
-                queue.add_shard(shard, job_class)
+                self.class_queues[job_class].add_shard(shard, job_class)
                 continue
-            queue.remove_shard(shard, job_class)
+            if shard in self._backlogs[job_class]:
+                self.class_queues[job_class].remove_shard(shard, job_class)
             if start_time < math.inf:
                 self.timers.set_timer((shard.record.index, job_class.name), start_time)
 
@@ -254,27 +293,27 @@ class Dispatcher:
             self._queues[JOB_SLOT_KINDS[attempt.job.kind]].release_job(attempt)
 
     def _start_job(self, shard: Shard, job_class: JobClass) -> Attempt | None:
-        conditions, attempt = self.conditions, None
-        if shard.attempt is None and job_class.compute_start_time(shard, conditions) <= conditions.now:
-            if job_class is job_classes.CHECKPOINT_RESTORE:
-                self._transitions.request_checkpoints(shard)
-            job = self._create_job(shard, job_class.kind)
-            if job_class is job_classes.INGEST:
-                conditions.ingest_token_count -= 1
-                job = replace(job, should_announce_end=False)
-            attempt = self._transitions.open_attempt(shard, job, conditions.now)
-            self.started_job_counts[job_class.name] += 1
-        self._queue_shard(shard)
-        return attempt
+        conditions = self.conditions
+        if shard.attempt is not None or job_class.compute_start_time(shard, conditions) > conditions.now:
+            self._queue_shard(shard)
+            return None
+        if job_class is job_classes.CHECKPOINT_RESTORE:
+            self._transitions.request_checkpoints(shard)
+        job = self._create_job(shard, job_class.kind)
+        if job_class is job_classes.INGEST:
+            conditions.ingest_token_count -= 1
+            job = replace(job, should_announce_end=False)
+        self.started_job_counts[job_class.name] += 1
+        for queue in self._queues.values():
+            queue.record_start(shard, job.kind)
+        return self._transitions.open_attempt(shard, job, conditions.now)
 
     def _start_speculative_attempts(self) -> None:
         """Use the slots that no other job needs to repeat late erasure jobs, and a slow node's, on another node."""
         now = self.conditions.now
-        for shard in self._trainers.open_shards.values():
+        for attempt, shard in self._trainers.list_late_attempts(now):
             if not self._trainers.count_free_slots("train"):
                 return
-            if (attempt := scheduler.get_train_attempt(shard)) is None or attempt.result is not None:
-                continue
             node_name = self._trainers.trainers[attempt.trainer_id].node_name
             if not shard.untrained and not (shard.is_promoted and node_name in self._trainers.slow_node_names):
                 continue

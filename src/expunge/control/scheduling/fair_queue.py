@@ -23,6 +23,7 @@ from expunge.control.scheduling.job_classes import ClusterConditions, JobClass
 from expunge.control.scheduling.waiting_shards import WaitingShards, create_arrival_priority
 from expunge.control.shards import ShardTransitions
 from expunge.control.state.entities import Attempt, Shard
+from expunge.protocol import JobKind
 
 
 @dataclass(slots=True, eq=False)
@@ -90,6 +91,14 @@ class FairQueue:
         if (flow := self.flows[job_class]).backlog.pop(shard, None) is not None:
             flow.waiting.remove_shard(shard)
 
+    def record_start(self, shard: Shard, kind: JobKind) -> None:
+        """`shard` has started a job of `kind`. It keeps its position only in the classes of other kinds."""
+        for flow in self.flows.values():
+            if shard in flow.backlog:
+                flow.waiting.remove_shard(shard)
+                if flow.job_class.kind == kind:
+                    del flow.backlog[shard]
+
     def add_running_job(self, shard: Shard, attempt: Attempt, job_class: JobClass, priority: JobPriority) -> None:
         flow = self._running_flows[attempt] = self.flows[job_class]
         flow.running[attempt] = shard, priority
@@ -100,7 +109,8 @@ class FairQueue:
         self._running_flows.clear()
         self._ending_jobs.clear()
         for flow in self.flows.values():
-            flow.waiting, flow.backlog, flow.running, flow.reserved_count = WaitingShards(self._trainers), {}, {}, 0
+            flow.waiting, flow.running, flow.reserved_count = WaitingShards(self._trainers), {}, 0
+            flow.backlog.clear()
 
     def release_job(self, attempt: Attempt) -> None:
         """`attempt` has left its slot, or has ended after it had left."""
@@ -250,7 +260,8 @@ class FairQueue:
         job_count = math.ceil(flow.credit_seconds / job_seconds) - flow.reserved_count
         if kind != "train" or job_count <= 0:
             return job_count
-        return min(job_count, sum(not item.was_last_job_reserved for item in self._trainers.list_free_trainers(kind)))
+        trainers = (item for item in self._trainers.iterate_free_trainers(kind) if not item.was_last_job_reserved)
+        return len(list(itertools.islice(trainers, min(job_count, len(flow.waiting)))))
 
     def _start_waiting_jobs(self, flow: Flow, max_count: float) -> list[Attempt]:
         job_class, attempts = flow.job_class, list[Attempt]()

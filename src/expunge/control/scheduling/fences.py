@@ -2,6 +2,7 @@
 
 import heapq
 import math
+from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 
 from msgspec import Struct
@@ -17,6 +18,10 @@ from expunge.control.versions.tracker import VersionTracker
 class _Deadline(Struct, frozen=True, order=True, gc=False):
     time: float
     erasure_id: str
+
+
+def _list_fenceable_queues(shards: Iterable[Shard]) -> list[deque[Erasure]]:
+    return [shard.unenforced for shard in shards if shard.unenforced and not shard.has_backlog]
 
 
 class FencePolicy:
@@ -39,6 +44,8 @@ class FencePolicy:
         self._now = self._unix_time = 0.0
         # A heap. A deadline stays until it is the first, even if its erasure has been enforced.
         self._deadlines: list[_Deadline] = []
+        # A superset of the empty shards. A shard becomes empty only when its attempt closes.
+        self._empty_shards = {shard for shard in shards if shard.is_empty}
         # The stored state of an earlier release may have shards that vote after a failed audit.
         self._failed_voters = [shard for shard in shards if shard.awaits_audit_repair]
 
@@ -75,6 +82,8 @@ class FencePolicy:
 
     def reconcile_shard(self, shard: Shard) -> None:
         """Drop `shard` if it has failed an audit. If it is out of the vote, enforce its erasures at no cost."""
+        if shard.is_promoted and shard.is_empty:
+            self._empty_shards.add(shard)
         self._drop_failed_voter(shard)
         if fence := scheduler.select_free_fence(shard):
             self._apply_fences([fence])
@@ -84,31 +93,63 @@ class FencePolicy:
         if shard.awaits_audit_repair and shard.is_voting:
             self._transitions.fence_shard(shard, shard.record.required_sequence, self._unix_time)
 
-    def fence_admitted_erasures(self, erasures: list[Erasure], remaining_seconds: float) -> None:
+    def fence_individual_erasures(self, admitted_erasures: list[Erasure], includes_waiting: bool) -> None:
+        """With `includes_waiting`, also try each shard's newest erasure if it is an individual one."""
+        erasures = admitted_erasures
+        if includes_waiting:
+            shards = [shard for shard in self._erasures.individual_shards if shard.is_promoted]
+            erasures = erasures + [queue[-1] for queue in _list_fenceable_queues(shards)]
+        if erasures := [erasure for erasure in erasures if erasure.is_individual]:
+            self._apply_early_fences(erasures, self._compute_minimum_voter_counts()[0])
+
+    def fence_admitted_wave(self, erasures: list[Erasure], remaining_seconds: float) -> None:
         """`remaining_seconds` is the expected time until every pending erasure is retrained."""
-        individual_minimum, wave_minimum = self._compute_minimum_voter_counts()
-        self._apply_early_fences((erasure for erasure in erasures if erasure.is_individual), individual_minimum)
+        _, wave_minimum = self._compute_minimum_voter_counts()
         wave_erasures: Iterator[Erasure] = (erasure for erasure in erasures if not erasure.is_individual)
         # A wave that has more shards than may be dropped is acknowledged by its retrains, with or without fences.
         if len(self._erasures.untrained_shards) > len(self._shards) - wave_minimum:
             wave_erasures = self._exclude_imminent_swaps(wave_erasures, remaining_seconds)
         self._apply_early_fences(wave_erasures, wave_minimum)
 
-    def fence_waiting_erasures(self, remaining_seconds: float) -> None:
-        """Try each shard's newest erasure if it is an individual one, then each shard's oldest."""
-        individual_minimum, wave_minimum = self._compute_minimum_voter_counts()
-        max_count = self._versions.voter_count - individual_minimum
-        if max_count <= 0 or all(item.unenforced_count > max_count for item in self._erasures.unenforced.values()):
-            return
-        shards = self._erasures.untrained_shards.values()
-        queues = [shard.unenforced for shard in shards if shard.unenforced and not shard.has_backlog]
-        self._apply_early_fences([queue[-1] for queue in queues if queue[-1].is_individual], individual_minimum)
-        if self._versions.voter_count > wave_minimum:
-            erasures = dict.fromkeys([queue[0] for queue in queues if queue])
+    def fence_waiting_wave(self, remaining_seconds: float) -> None:
+        _, wave_minimum = self._compute_minimum_voter_counts()
+        # If the oldest erasure can wait for its swaps, so can all.
+        oldest_seconds = self._erasures.unacknowledged.get_oldest_seconds(self._now)
+        if not scheduler.is_swap_imminent(oldest_seconds, remaining_seconds):
+            erasures = self._list_oldest_erasures(wave_minimum)
             self._apply_early_fences(self._exclude_imminent_swaps(erasures, remaining_seconds), wave_minimum)
 
+    def fence_steady_erasures(self, has_slot_queue: bool) -> None:
+        """Drop no shard that must then wait for a slot. Only a late erasure may use a wave's floor."""
+
+        def is_retrain_next(shard: Shard) -> bool:
+            return shard.attempt.job.kind == "train" if shard.attempt else not has_slot_queue
+
+        _, wave_minimum = self._compute_minimum_voter_counts()
+        steady_minimum = max(wave_minimum, math.ceil(scheduler.STEADY_VOTING_SHARE * self._count_nonempty_shards()))
+        is_any_late = not scheduler.is_swap_imminent(self._erasures.unacknowledged.get_oldest_seconds(self._now), 0)
+        erasures = [
+            erasure
+            for erasure in self._list_oldest_erasures(wave_minimum if is_any_late else steady_minimum)
+            if all(map(is_retrain_next, scheduler.list_unenforced_shards(erasure)))
+        ]
+        self._apply_early_fences(erasures, steady_minimum)
+        self._apply_early_fences(self._exclude_imminent_swaps(erasures, 0), wave_minimum)
+
+    def _list_oldest_erasures(self, minimum_voter_count: int) -> list[Erasure]:
+        """Return each shard's oldest unenforced erasure, if its fences would leave `minimum_voter_count` voters."""
+        max_count = self._versions.voter_count - minimum_voter_count
+        if max_count <= 0 or all(item.unenforced_count > max_count for item in self._erasures.unenforced.values()):
+            return []
+        erasures = dict.fromkeys(queue[0] for queue in _list_fenceable_queues(self._erasures.untrained_shards.values()))
+        return [erasure for erasure in erasures if erasure.unenforced_count <= max_count]
+
     def _exclude_imminent_swaps(self, erasures: Iterable[Erasure], remaining_seconds: float) -> Iterator[Erasure]:
-        return (item for item in erasures if not scheduler.is_swap_imminent(item, remaining_seconds, self._now))
+        return (
+            item
+            for item in erasures
+            if not scheduler.is_swap_imminent(self._now - item.received_time, remaining_seconds)
+        )
 
     def _apply_early_fences(self, erasures: Iterable[Erasure], minimum_voter_count: int) -> None:
         for erasure in erasures:
@@ -156,6 +197,8 @@ class FencePolicy:
         return None
 
     def _compute_minimum_voter_counts(self) -> tuple[int, int]:
-        # This is `not shard.is_empty`, without a call for each shard.
-        nonempty_count = len([shard for shard in self._shards if shard.record.record_count or shard.batches])
-        return scheduler.compute_minimum_voter_counts(self._config, nonempty_count)
+        return scheduler.compute_minimum_voter_counts(self._config, self._count_nonempty_shards())
+
+    def _count_nonempty_shards(self) -> int:
+        self._empty_shards = {shard for shard in self._empty_shards if shard.is_empty}
+        return len(self._shards) - len(self._empty_shards)

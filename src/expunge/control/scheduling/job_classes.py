@@ -2,7 +2,7 @@
 
 Each class has a function that returns a shard's *ready time*: from when the shard needs such a job, or infinity. The
 dispatcher calls it when the shard changes and when that time arrives, so it may depend on nothing else that can make it
-earlier, except the end of a wave.
+earlier, except the end of a wave, and the start and the end of steady erasures.
 """
 
 import math
@@ -34,7 +34,15 @@ class ClusterConditions:
     now: float = 0
     # Unix time less `now`.
     clock_offset_seconds: float = 0
+    # `erasure_load.py` defines these four. A long wave has lasted for MAX_YIELD_SECONDS.
     is_wave_running: bool = False
+    is_wave_long: bool = False
+    are_erasures_steady: bool = False
+    are_retrains_held: bool = False
+    waiting_retrain_count: int = 0
+    version_interval_seconds: float = scheduler.MIN_VERSION_INTERVAL_SECONDS
+    # The rate limit makes the time between a shard's ingest jobs this many times the interval of its schedule.
+    ingest_delay_factor: float = 1
     # Rewrite jobs of a wave wait for a slot.
     is_purge_waiting: bool = False
     # With half of the slots, the promoted ensemble's retrains would still precede every deadline fence.
@@ -47,6 +55,11 @@ class ClusterConditions:
 
     def get_schedule(self, shard: Shard) -> scheduler.IngestSchedule:
         return self.promoted_schedule if shard.is_promoted else self.unpromoted_schedule
+
+    @property
+    def are_rewrites_periodic(self) -> bool:
+        """Whether steady erasures are being purged now. They then cancel no rewrite."""
+        return self.are_erasures_steady and (self.is_wave_long or not self.is_wave_running)
 
 
 @dataclass(slots=True, eq=False)
@@ -80,24 +93,32 @@ class JobClass:
 
 
 def _get_rewrite_time(shard: Shard, conditions: ClusterConditions) -> float:
-    if shard.needs_reset or len(shard.batches) >= MAX_SHARD_BATCHES:
+    if shard.needs_reset:
         return -math.inf
-    ready_time, yields_to_erasures = math.inf, conditions.is_wave_running or bool(shard.untrained)
-    if shard.unclean_time is not None:
-        yields_to_wave = shard.is_in_wave or scheduler.is_wave_rewrite(shard)
-        delay_seconds = scheduler.get_rewrite_delay_seconds(shard, yields_to_wave) if yields_to_erasures else 0
-        ready_time = shard.unclean_time + delay_seconds
-    if shard.batches and shard.batches[0].is_excess:
+    ready_time = _get_compaction_time(shard, conditions)
+    if shard.unclean_time is None:
+        return ready_time
+    if not conditions.is_wave_running and not shard.untrained:
+        return min(ready_time, shard.unclean_time)
+    yields_to_wave = shard.is_in_wave or scheduler.is_wave_rewrite(shard)
+    return min(ready_time, shard.unclean_time + scheduler.get_rewrite_delay_seconds(shard, yields_to_wave))
+
+
+def _get_compaction_time(shard: Shard, conditions: ClusterConditions) -> float:
+    """Return when the shard's batches need a rewrite job."""
+    if not shard.batches:
+        return math.inf
+    if (batch := shard.batches[0]).is_excess or len(shard.batches) >= MAX_SHARD_BATCHES:
         return -math.inf
-    if shard.batches and shard.batches[0].delays_purge:
-        # A train job compacts the batch too, so a rewrite waits until that is late.
-        delay_seconds = max(
-            conditions.get_schedule(shard).interval_seconds + 2 * scheduler.MIN_INGEST_INTERVAL_SECONDS,
-            scheduler.MAX_YIELD_SECONDS if yields_to_erasures else 0,
-            0 if shard.is_built or shard.record.has_failed_training else MAX_BUILD_PURGE_DELAY_SECONDS,
-        )
-        ready_time = min(ready_time, shard.batches[0].commit_time + delay_seconds)
-    return ready_time
+    if not batch.delays_purge:
+        return math.inf
+    # A train job compacts the batch too, so a rewrite waits until that is late.
+    interval_seconds = conditions.get_schedule(shard).interval_seconds * conditions.ingest_delay_factor
+    return batch.commit_time + max(
+        interval_seconds + 2 * scheduler.MIN_INGEST_INTERVAL_SECONDS,
+        scheduler.MAX_YIELD_SECONDS if conditions.is_wave_running or shard.untrained else 0,
+        0 if shard.is_built or shard.record.has_failed_training else MAX_BUILD_PURGE_DELAY_SECONDS,
+    )
 
 
 def _is_wave_purge(shard: Shard) -> bool:
@@ -110,8 +131,18 @@ def _get_promoted_rewrite_time(shard: Shard, conditions: ClusterConditions) -> f
 
 
 def _get_wave_rewrite_time(shard: Shard, conditions: ClusterConditions) -> float:
-    """The rewrite must not hold the shard when its next ingest job is ready, so it avoids the time just before."""
-    if not shard.is_promoted or not _is_wave_purge(shard):
+    """The rewrite must not hold the shard when its next ingest job is ready, so it avoids the time just before.
+
+    Under steady erasures a shard may never be idle, and a rewrite for each would be wasted. So each is rewritten at its
+    own phase of MAX_YIELD_SECONDS.
+    """
+    if not shard.is_promoted or shard.unclean_time is None:
+        return math.inf
+    if conditions.are_erasures_steady:
+        phase_seconds = scheduler.MAX_YIELD_SECONDS * shard.record.index / conditions.promoted_schedule.shard_count
+        phase_time = shard.unclean_time + (phase_seconds - shard.unclean_time) % scheduler.MAX_YIELD_SECONDS
+        return min(phase_time, _get_compaction_time(shard, conditions))
+    if not _is_wave_purge(shard):
         return math.inf
     ready_time, schedule = _get_rewrite_time(shard, conditions), conditions.promoted_schedule
     if shard.untrained_time is None or ready_time > conditions.now:
@@ -241,6 +272,17 @@ def _limit_to_slot_share(share: float) -> Callable[[ClusterConditions, int, int]
     return lambda conditions, slot_count, running_count: math.ceil(share * slot_count) - running_count
 
 
+def _limit_wave_rewrites(conditions: ClusterConditions, slot_count: int, running_count: int) -> float:
+    """The disks limit them. More at once would each hold a shard longer, and delay its new records."""
+    if not conditions.are_erasures_steady or not conditions.is_wave_running:
+        return math.ceil(2 * WAVE_REWRITE.weight * slot_count) - running_count
+    return math.ceil(WAVE_REWRITE.weight * slot_count) - running_count if conditions.is_wave_long else 0
+
+
+def _limit_retrains(conditions: ClusterConditions, slot_count: int, running_count: int) -> float:
+    return 0 if conditions.are_retrains_held else math.inf
+
+
 def _limit_to_one_job(conditions: ClusterConditions, slot_count: int, running_count: int) -> float:
     return 1 - running_count
 
@@ -271,15 +313,14 @@ _create_retrain_class = partial(JobClass, get_priority=scheduler.get_job_priorit
 _create_background_class = partial(JobClass, yields_to_wave=True)
 
 REWRITE = JobClass("rewrite", "rewrite", 0, 1 / 4, 0, False, _get_promoted_rewrite_time)
-# The disks limit a wave's rewrites. More at once would each hold a shard longer, and delay its new records.
-WAVE_REWRITE = JobClass(
-    "wave rewrite", "rewrite", 1, 1 / 8, _YIELD, False, _get_wave_rewrite_time, _limit_to_slot_share(1 / 4)
+WAVE_REWRITE: JobClass = JobClass(
+    "wave rewrite", "rewrite", 1, 1 / 8, _YIELD, False, _get_wave_rewrite_time, _limit_wave_rewrites
 )
 UNPROMOTED_REWRITE = JobClass(
     "unpromoted rewrite", "rewrite", 2, 1 / 8, _YIELD, False, _get_unpromoted_rewrite_time, _limit_to_slot_share(1 / 2)
 )
 
-RETRAIN = _create_retrain_class("retrain", "train", 0, 1 / 4, 0, False, _get_retrain_time)
+RETRAIN = _create_retrain_class("retrain", "train", 0, 1 / 4, 0, False, _get_retrain_time, _limit_retrains)
 PROMOTION = _create_retrain_class("promotion", "train", 1, 1 / 2, 0, True, _get_promotion_time, _limit_promotion)
 AUDIT = JobClass("audit", "audit", 2, 1 / 8, _YIELD, True, _get_audit_time)
 IMPORT = JobClass("import", "train", 3, 1 / 64, 0.5, False, _get_import_time)
@@ -306,6 +347,20 @@ JOB_CLASSES = (
     *(REWRITE, WAVE_REWRITE, UNPROMOTED_REWRITE, RETRAIN, PROMOTION, AUDIT, IMPORT, INGEST),
     *(COPY, RECOVERY_COPY, UNPROMOTED_RETRAIN, BUILD, CRASH_RETRY, PERIODIC_AUDIT, CHECKPOINT_RESTORE),
 )
+# By `Shard.is_promoted`, the classes for which a shard can be ready.
+ELIGIBLE_CLASSES = {
+    True: (REWRITE, WAVE_REWRITE, RETRAIN, AUDIT, IMPORT, INGEST, COPY, PERIODIC_AUDIT, CHECKPOINT_RESTORE),
+    False: (
+        UNPROMOTED_REWRITE,
+        PROMOTION,
+        AUDIT,
+        RECOVERY_COPY,
+        UNPROMOTED_RETRAIN,
+        BUILD,
+        CRASH_RETRY,
+        PERIODIC_AUDIT,
+    ),
+}
 
 
 def classify_job(shard: Shard, kind: JobKind) -> JobClass:

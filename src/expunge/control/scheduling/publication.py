@@ -7,17 +7,18 @@ journal/decisions/version-rate.md and journal/decisions/sum-distribution.md have
 """
 
 import math
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
-from expunge.control.nodes.trainers import TrainerPool
+from expunge.control.erasure.tracker import ErasureTracker
+from expunge.control.nodes.attempt_index import AttemptIndex
+from expunge.control.scheduling.job_classes import ClusterConditions
 from expunge.control.shards import ShardTransitions
-from expunge.control.state.entities import Attempt, Erasure, Shard
+from expunge.control.state.entities import Attempt, Shard
 from expunge.control.state.write_batch import WriteBatch
 from expunge.control.versions.activation import Announcement, PredictorRegistry
 from expunge.formats import Voter
 
-# Within these bounds, the interval between groups is a multiple of the time that the predictors took to load the last.
-MIN_ANNOUNCEMENT_INTERVAL_SECONDS = 0.1
+# Up to this limit, the interval between groups is a multiple of the time that the predictors took to load the last.
 MAX_ANNOUNCEMENT_INTERVAL_SECONDS = 0.5
 INTERVAL_TO_LOAD_TIME_RATIO = 4
 # These apply to a group that only adds new records to voting shards. A version costs every node the same CPU time and
@@ -37,37 +38,34 @@ MAX_ITERATION_CHANGES = 20_000
 PREFETCH_NUMBERS_PER_COMMIT = 1024
 
 
-def _awaits_announcement(attempt: Attempt) -> bool:
-    return attempt.result is not None and not attempt.prefetch_number
+def _has_result(shard: Shard) -> bool:
+    return shard.attempt is not None and shard.attempt.result is not None
+
+
+def _is_summed(attempt: Attempt | None) -> bool:
+    result = attempt.result if attempt else None
+    return result is not None and (result.model is None or result.model.checksum is not None)
 
 
 def _serves_erasure(shard: Shard, attempt: Attempt) -> bool:
     return bool(shard.untrained) and shard.untrained[0].sequence <= attempt.job.snapshot.erasure_sequence
 
 
-def _has_started_all_jobs(erasure: Erasure, retrains: list[tuple[Shard, Attempt]]) -> bool:
-    return sum(shard.untrained[0].sequence <= erasure.sequence for shard, _ in retrains) >= erasure.untrained_count
-
-
-def _compute_interval_seconds(load_seconds: float, is_ingest: bool) -> float:
-    if is_ingest:
-        interval_seconds = min(INGEST_INTERVAL_TO_LOAD_TIME_RATIO * load_seconds, MAX_INGEST_INTERVAL_SECONDS)
-    else:
-        interval_seconds = min(INTERVAL_TO_LOAD_TIME_RATIO * load_seconds, MAX_ANNOUNCEMENT_INTERVAL_SECONDS)
-    return max(interval_seconds, MIN_ANNOUNCEMENT_INTERVAL_SECONDS)
-
-
 class ModelPublisher:
     def __init__(
         self,
         write_batch: WriteBatch,
-        trainers: TrainerPool,
+        attempts: AttemptIndex,
+        erasures: ErasureTracker,
+        conditions: ClusterConditions,
         predictors: PredictorRegistry,
         transitions: ShardTransitions,
         leader_term: int,
     ) -> None:
         self._write_batch = write_batch
-        self._trainers = trainers
+        self._attempts = attempts
+        self._erasures = erasures
+        self._conditions = conditions
         self._predictors = predictors
         self._transitions = transitions
         self._load_seconds = 0.0
@@ -94,19 +92,32 @@ class ModelPublisher:
         """Return the changes that all announced models and fences would make now. None is a shard without a vote."""
         voters = {
             shard.record.index: Voter(model.reference, model.checksum) if (model := attempt.result.model) else None
-            for shard, attempt in self._list_attempts()
-            if attempt.prefetch_number
-            and attempt.result
-            and self._transitions.is_publishable(shard, attempt.job.snapshot.erasure_sequence)
+            for attempt, shard in self._attempts.announced.items()
+            if attempt.result and self._transitions.is_publishable(shard, attempt.job.snapshot.erasure_sequence)
         }
         return Announcement(self.prefetch_number, voters | dict.fromkeys(self._expected_fence_indexes))
 
     def advance_models(self, now: float, unix_time: float) -> None:
-        if self._load_seconds > MAX_INDIVIDUAL_PREFETCH_SECONDS:
+        if not self._attempts.count_results():
+            return
+        if self._load_seconds > MAX_INDIVIDUAL_PREFETCH_SECONDS and self._expects_last_job():
             self._publish_complete_wave(now, unix_time)
         self._publish_loaded_models(now, unix_time)
         if self._announce_models(now) and not self._predictors.list_serving():
             self._publish_loaded_models(now, unix_time)
+
+    def _expects_last_job(self) -> bool:
+        """Return whether every pending retrain has started, and erasures are not arriving steadily."""
+        conditions = self._conditions
+        has_end = conditions.is_wave_running or not conditions.are_erasures_steady
+        return has_end and bool(self._erasures.untrained_shards) and not conditions.waiting_retrain_count
+
+    def _are_retrains_finished(self, is_exempt: Callable[[Shard], bool]) -> bool:
+        """`is_exempt` may select only shards with an individual erasure."""
+        shards = self._erasures.untrained_shards
+        if len(shards) > self._attempts.count_results() + len(self._erasures.individual_shards):
+            return False
+        return all(_has_result(shard) or is_exempt(shard) for shard in reversed(shards.values()))
 
     def _publish_complete_wave(self, now: float, unix_time: float) -> None:
         """Commit the rest of a fused ensemble's wave without a prefetch, once its last job has finished.
@@ -114,75 +125,92 @@ class ModelPublisher:
         The predictors then load one sum, in place of that of the current group and that of the last one. They get it at
         about the same time, so tokens stall few requests.
         """
-        retrains = [
-            (shard, attempt) for shard, attempt in self._list_attempts() if shard.is_promoted and shard.is_in_wave
-        ]
-        results = [attempt.result for _, attempt in retrains]
-        if not results or not all(item and (item.model is None or item.model.checksum is not None) for item in results):
+        if not self._are_retrains_finished(lambda shard: not shard.is_in_wave):
             return
-        oldest = min((shard.untrained[0] for shard, _ in retrains), key=lambda erasure: erasure.sequence)
-        if _has_started_all_jobs(oldest, retrains):
-            for shard, attempt in retrains:
-                if attempt.result is not None and self._write_batch.count_changes() < MAX_ITERATION_CHANGES:
-                    self._transitions.publish_model(shard, attempt, attempt.result, now, unix_time)
+        attempts = [(item.attempt, item) for item in self._erasures.untrained_shards.values() if item.is_in_wave]
+        if all(_is_summed(attempt) for attempt, _ in attempts):
+            self._publish_models([(attempt, shard) for attempt, shard in attempts if attempt], now, unix_time)
 
     def _publish_loaded_models(self, now: float, unix_time: float) -> None:
-        if not (announced := [(shard, attempt) for shard, attempt in self._list_attempts() if attempt.prefetch_number]):
+        if not (announced := self._attempts.announced):
             return
         numbers = [
             item.poll.loaded_prefetch_number for item in self._predictors.list_responsive(now) if item.is_serving
         ]
         loaded_number = min(numbers, default=math.inf)
         is_half_loaded = 2 * sum(number >= self._group_number for number in numbers) >= len(numbers)
-        group_seconds = MAX_PREFETCH_SECONDS if is_half_loaded else math.inf
-        for shard, attempt in announced:
+        is_group_expired = is_half_loaded and now >= self._announcement_time + MAX_PREFETCH_SECONDS
+        is_group_due = is_group_expired or self._group_number <= loaded_number
+        due_attempts = {
+            attempt: shard
+            for attempt, shard in self._list_individual_attempts()
+            if attempt in announced
+            and (
+                attempt.prefetch_number <= loaded_number or now >= attempt.finish_time + MAX_INDIVIDUAL_PREFETCH_SECONDS
+            )
+        }
+        if is_group_due:
+            due_attempts |= {
+                key: shard for key, shard in announced.items() if key.prefetch_number == self._group_number
+            }
+        if any(attempt.prefetch_number == self._group_number for attempt in due_attempts):
+            self._load_seconds = now - self._announcement_time
+        self._publish_models(due_attempts.items(), now, unix_time)
+
+    def _publish_models(self, attempts: Iterable[tuple[Attempt, Shard]], now: float, unix_time: float) -> None:
+        for attempt, shard in attempts:
             if attempt.result is None or self._write_batch.count_changes() >= MAX_ITERATION_CHANGES:
                 return
-            is_in_group = attempt.prefetch_number == self._group_number
-            if is_in_group and not shard.has_individual_erasure:
-                timeout_time = self._announcement_time + group_seconds
-            else:
-                timeout_time = attempt.finish_time + MAX_INDIVIDUAL_PREFETCH_SECONDS
-            if attempt.prefetch_number <= loaded_number or now >= timeout_time:
-                self._transitions.publish_model(shard, attempt, attempt.result, now, unix_time)
-                if is_in_group:
-                    self._load_seconds = now - self._announcement_time
+            self._transitions.publish_model(shard, attempt, attempt.result, now, unix_time)
 
     def _announce_models(self, now: float) -> bool:
         """Return whether any model was announced. That of an individual erasure is announced at once, by itself."""
-        attempts = self._list_attempts()
-        finished = [(shard, attempt) for shard, attempt in attempts if _awaits_announcement(attempt)]
-        announced = [
-            attempt for shard, attempt in finished if shard.has_individual_erasure and _serves_erasure(shard, attempt)
+        finished = self._attempts.finished
+        attempts = [
+            attempt
+            for attempt, shard in self._list_individual_attempts()
+            if attempt in finished and _serves_erasure(shard, attempt)
         ]
-        if not announced and finished and self._is_group_due(attempts, finished, now):
-            announced = [attempt for _, attempt in finished]
+        if not attempts and finished and self._is_group_due(now):
+            attempts = list(finished)
             self._group_number, self._announcement_time = self.prefetch_number + 1, now
-        if announced:
+        if attempts:
             self.prefetch_number += 1
-        for attempt in announced:
-            attempt.prefetch_number = self.prefetch_number
-        return bool(announced)
+        for attempt in attempts:
+            self._attempts.record_announcement(attempt, self.prefetch_number)
+        return bool(attempts)
 
-    def _is_group_due(
-        self, attempts: list[tuple[Shard, Attempt]], finished: list[tuple[Shard, Attempt]], now: float
-    ) -> bool:
+    def _is_group_due(self, now: float) -> bool:
         """The last group of a wave waits for its last job, and not for the interval."""
-        if any(0 < attempt.prefetch_number == self._group_number for _, attempt in attempts):
+        if any(attempt.prefetch_number == self._group_number for attempt in self._attempts.announced):
             return False
-        is_ingest = all(shard.is_voting and not shard.untrained and not shard.is_model_lost for shard, _ in finished)
-        interval_seconds = _compute_interval_seconds(self._load_seconds, is_ingest)
-        due_time = self._announcement_time + interval_seconds
-        retrains = [(shard, attempt) for shard, attempt in attempts if shard.is_promoted and shard.untrained]
-        if not (erasures := [shard.untrained[0] for shard, attempt in finished if _serves_erasure(shard, attempt)]):
-            return now >= due_time
-        oldest = min(erasures, key=lambda erasure: erasure.sequence)
-        if not _has_started_all_jobs(oldest, retrains):
-            return now >= due_time
-        # Every remaining job has started. If loads are slow, a group announced now would delay the last one.
-        extension_seconds = interval_seconds - MIN_ANNOUNCEMENT_INTERVAL_SECONDS
-        is_complete = all(attempt.result is not None for shard, attempt in retrains if not shard.has_individual_erasure)
-        return is_complete or now >= due_time + extension_seconds
+        finished, elapsed_seconds = self._attempts.finished, now - self._announcement_time
+        interval_seconds = max(
+            min(INTERVAL_TO_LOAD_TIME_RATIO * self._load_seconds, MAX_ANNOUNCEMENT_INTERVAL_SECONDS),
+            self._conditions.version_interval_seconds,
+        )
+        if self._expects_last_job() and self._has_finished_retrain():
+            # If loads are slow, a group announced now would delay the last one.
+            is_complete = self._are_retrains_finished(lambda shard: shard.has_individual_erasure)
+            return is_complete or elapsed_seconds >= 2 * interval_seconds - self._conditions.version_interval_seconds
+        if elapsed_seconds < interval_seconds:
+            return False
+        return elapsed_seconds >= self._compute_ingest_interval_seconds() or not all(
+            shard.is_voting and not shard.untrained and not shard.is_model_lost for shard in finished.values()
+        )
 
-    def _list_attempts(self) -> list[tuple[Shard, Attempt]]:
-        return [(shard, shard.attempt) for shard in self._trainers.open_shards.values() if shard.attempt]
+    def _has_finished_retrain(self) -> bool:
+        """It visits the smaller of two sets, so an ingest job is not visited for each iteration of a long retrain."""
+        finished, shards = self._attempts.finished, self._erasures.untrained_shards
+        candidates = finished.values() if len(finished) < len(shards) else shards.values()
+        return any(
+            item.attempt in finished and item.attempt and _serves_erasure(item, item.attempt) for item in candidates
+        )
+
+    def _compute_ingest_interval_seconds(self) -> float:
+        """The limit grows with the time between a shard's ingest jobs, to which it adds little."""
+        max_seconds = MAX_INGEST_INTERVAL_SECONDS * self._conditions.ingest_delay_factor
+        return min(INGEST_INTERVAL_TO_LOAD_TIME_RATIO * self._load_seconds, max_seconds)
+
+    def _list_individual_attempts(self) -> list[tuple[Attempt, Shard]]:
+        return [(shard.attempt, shard) for shard in self._erasures.individual_shards if shard.attempt]

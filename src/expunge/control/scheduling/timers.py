@@ -2,12 +2,13 @@
 
 import heapq
 import math
+from typing import Generic, TypeVar
 
-# A shard index and the name of a job class.
-TimerKey = tuple[int, str]
+# A trainer's id, or a shard index and the name of a job class.
+TimerKey = TypeVar("TimerKey", str, tuple[int, str])
 
 
-class TimerHeap:
+class TimerHeap(Generic[TimerKey]):
     """A timer cannot be cancelled or postponed. The caller examines its key when it expires, and may set another."""
 
     def __init__(self) -> None:

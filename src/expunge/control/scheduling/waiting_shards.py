@@ -3,20 +3,19 @@
 A job is cheapest on its shard's *home* node, which has the checkpoints and the segments, and next on another owner of
 the segments. A node without work at home takes a job from the home with the longest queue, so a slow or dead node does
 not set the pace. Selecting a job takes time in proportion to the free nodes, whatever the length of the queue.
+
+After MAX_YIELD_SECONDS in the queue, the order of the jobs counts for more than their locality. That exceeds the length
+of a wave, whose last jobs would otherwise read their shards from other nodes.
 """
 
 import bisect
-from collections import Counter
 from collections.abc import Callable, Mapping
+from itertools import chain
 from typing import NamedTuple
 
 from expunge.control.nodes.trainers import TrainerPool
-from expunge.control.scheduler import MIN_INGEST_INTERVAL_SECONDS, JobPriority, is_bound_by_reads
+from expunge.control.scheduler import MAX_YIELD_SECONDS, MIN_INGEST_INTERVAL_SECONDS, JobPriority, is_bound_by_reads
 from expunge.control.state.entities import Shard
-
-# After this time in the queue, the order of the jobs counts for more than their locality. It exceeds the length of a
-# wave, whose last jobs would otherwise read their shards from other nodes.
-MAX_LOCALITY_DELAY_SECONDS = 10
 
 
 def create_arrival_priority(shard: Shard, now: float) -> JobPriority:
@@ -38,10 +37,10 @@ class WaitingShards:
     def __init__(self, trainers: TrainerPool) -> None:
         self._trainers = trainers
         self._entries: dict[int, _Entry] = {}
-        # Sorted: all priorities, and those of each owner by the name of the home. No inner list is empty.
+        # Sorted: all priorities, those of each home, and those of each owner by their home. No value is empty.
         self._priorities: list[JobPriority] = []
+        self._home_priorities: dict[str, list[JobPriority]] = {}
         self._owned_priorities: dict[str, dict[str, list[JobPriority]]] = {}
-        self._home_counts: Counter[str] = Counter()
 
     def __len__(self) -> int:
         return len(self._priorities)
@@ -61,21 +60,20 @@ class WaitingShards:
             self.remove_shard(shard)
         home_name, owner_names = self._trainers.get_preferred_node(shard), self._trainers.list_segment_nodes(shard)
         self._entries[shard.record.index] = _Entry(shard, priority, home_name, owner_names, now)
-        self._home_counts[home_name] += 1
         bisect.insort(self._priorities, priority)
+        bisect.insort(self._home_priorities.setdefault(home_name, []), priority)
         for name in owner_names:
             bisect.insort(self._owned_priorities.setdefault(name, {}).setdefault(home_name, []), priority)
 
     def remove_shard(self, shard: Shard) -> None:
         if (entry := self._entries.pop(shard.record.index, None)) is None:
             return
-        self._home_counts[entry.home_name] -= 1
         del self._priorities[bisect.bisect_left(self._priorities, entry.priority)]
+        _remove_priority(self._home_priorities, entry.home_name, entry.priority)
         for name in entry.owner_names:
-            priorities = self._owned_priorities[name][entry.home_name]
-            del priorities[bisect.bisect_left(priorities, entry.priority)]
-            if not priorities:
-                del self._owned_priorities[name][entry.home_name]
+            _remove_priority(self._owned_priorities[name], entry.home_name, entry.priority)
+            if not self._owned_priorities[name]:
+                del self._owned_priorities[name]
 
     def take_shard(self, node_loads: Mapping[str, int], now: float) -> Shard | None:
         """Remove and return the shard to start next, or None if all should wait for a slot beside their data.
@@ -83,15 +81,16 @@ class WaitingShards:
         The keys of `node_loads` are the nodes with a free slot. Those with a lower value get their own shards first.
         """
         first = self._entries[self._priorities[0].shard_index]
-        is_locality_required = (
-            now < first.queue_time + MAX_LOCALITY_DELAY_SECONDS
+        if node_loads.get(first.home_name) == 0:
+            priority: JobPriority | None = first.priority
+        elif (
+            now < first.queue_time + MAX_YIELD_SECONDS
             and is_bound_by_reads(first.shard)
             and self._trainers.can_read_locally(first.shard)
-        )
-        if is_locality_required:
-            priority = self._select_local_job(node_loads, lambda _: True)
+        ):
+            priority = self._select_local_job(first, node_loads, lambda _: True)
         else:
-            priority = self._select_local_job(node_loads, first.priority.is_equally_urgent) or first.priority
+            priority = self._select_local_job(first, node_loads, first.priority.is_equally_urgent) or first.priority
         if priority is None:
             return None
         shard = self._entries[priority.shard_index].shard
@@ -99,19 +98,27 @@ class WaitingShards:
         return shard
 
     def _select_local_job(
-        self, node_loads: Mapping[str, int], is_eligible: Callable[[JobPriority], bool]
+        self, first: _Entry, node_loads: Mapping[str, int], is_eligible: Callable[[JobPriority], bool]
     ) -> JobPriority | None:
-        queues = {name: by_home for name in node_loads if (by_home := self._owned_priorities.get(name))}
-        home_jobs = [
-            (node_loads[name], by_home[name][0])
-            for name, by_home in queues.items()
-            if name in by_home and is_eligible(by_home[name][0])
-        ]
-        candidates = home_jobs or [
-            (-self._home_counts[home_name], priorities[0])
-            for by_home in queues.values()
-            for home_name, priorities in by_home.items()
-            if is_eligible(priorities[0])
-        ]
-        _, priority = min(candidates, default=(0, None))
-        return priority
+        """A wave calls this for most jobs, with hundreds of free nodes, so no bytecode runs for each node."""
+        if names := node_loads.keys() & self._home_priorities.keys():
+            queues = list(map(self._home_priorities.__getitem__, names))
+            _, priorities = min(zip(map(node_loads.__getitem__, names), queues, strict=True))
+            if is_eligible(priorities[0]) or is_eligible((priorities := min(queues))[0]):
+                return priorities[0]
+        free_owner_names = filter(self._owned_priorities.__contains__, node_loads)
+        for name in chain(filter(node_loads.__contains__, first.owner_names), free_owner_names):
+            if candidates := [
+                (-len(self._home_priorities[home_name]), priorities[0])
+                for home_name, priorities in self._owned_priorities[name].items()
+                if is_eligible(priorities[0])
+            ]:
+                return min(candidates)[1]
+        return None
+
+
+def _remove_priority(queues: dict[str, list[JobPriority]], name: str, priority: JobPriority) -> None:
+    priorities = queues[name]
+    del priorities[bisect.bisect_left(priorities, priority)]
+    if not priorities:
+        del queues[name]
