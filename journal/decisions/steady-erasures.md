@@ -1,0 +1,26 @@
+# Steady erasures are not a wave
+
+## Problem
+
+Any erasure that was not individual started a wave, and above 16 ids a second none is individual. The cluster was then in a permanent wave. At 100 a
+second on 32 shards, purges waited for a timer of 300 s (median 133 s, maximum 311 s). On 1,024 shards with six slots, 19% of the vote was out
+throughout, to acknowledge 3 s sooner. The target at the medium size is a purge p99 of 30 s, with 97% of the shards voting.
+
+## Roofline
+
+- **The vote.** A fenced shard is out for its job and its publication, about 0.35 s. Fencing 100 erasures a second keeps 35 shards out: 27% of 128, and
+  0.9% of 4,096. So 128 shards must acknowledge nearly all erasures by swapping in the clean model, and 4,096 can fence all of them.
+- **The purge.** A rewrite costs the same for one user as for 50, about 0.6 s. One for each erasure would need 60 slots. One for each shard in 15 s
+  needs 5, and purges within 16 s.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A wave is only a backlog above the slots | Not built. The last round of a real wave has no backlog, and rewrites would slow it. A list of 20 ids would lose its immediate fence. |
+| Never fence a steady erasure | Not built. At 4,096 shards an acknowledgment would take a job and a publication, where the vote can afford a fence. |
+| A budget of shard-seconds out of the vote | Not built. Its period depends on the job's length, and a slow model's wave rightly uses the whole margin for minutes. |
+| Lower the rewrite's delay from 300 s to 15 s everywhere | Not built. All shards become due together, at the rank that has no limit. |
+| **Erasures that have kept arriving for 5 s are steady. They get a floor of 97.5%, and each shard a phase for its rewrite. Among them only a backlog is a wave.** | Chosen. |
+
+[The manual](../../docs/internals/waves.md) has the rules. They apply only to short jobs, so `expunge plan` gives slow models the same figures as before.
