@@ -13,8 +13,8 @@ from expunge.control.nodes.attempt_index import AttemptIndex, list_earlier_attem
 from expunge.control.nodes.slow_nodes import JobOutcomes, is_overdue
 from expunge.control.replicas import get_layout, rank_nodes
 from expunge.control.scheduler import MAX_SHORT_JOB_SECONDS, get_late_job_seconds, is_bound_by_reads
-from expunge.control.scheduling.timers import TimerHeap
 from expunge.control.state.entities import Attempt, Shard
+from expunge.control.state.timers import TimerHeap
 from expunge.errors import AttemptClosedError
 from expunge.formats import get_shard_group
 from expunge.protocol import MAX_ENDING_JOBS, Job, JobKind, PollJobs, is_worker_name

@@ -22,11 +22,11 @@ from expunge.control.scheduling.erasure_load import ErasureLoad
 from expunge.control.scheduling.fair_queue import FairQueue
 from expunge.control.scheduling.fences import FencePolicy
 from expunge.control.scheduling.job_classes import ELIGIBLE_CLASSES, JOB_CLASSES, ClusterConditions, JobClass
-from expunge.control.scheduling.timers import TimerHeap
 from expunge.control.scheduling.waiting_shards import create_arrival_priority
 from expunge.control.shards import ShardTransitions
 from expunge.control.state.entities import Attempt, Erasure, Shard
 from expunge.control.state.shard_table import ShardTable
+from expunge.control.state.timers import TimerHeap
 from expunge.control.versions.tracker import VersionTracker
 from expunge.protocol import Job, JobKind
 
