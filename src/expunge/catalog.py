@@ -14,7 +14,7 @@ from typing import Literal
 
 from msgspec import Struct
 
-from expunge.config import Config, EnsembleConfig, TrainingSpecification
+from expunge.config import Config, DeviceType, EnsembleConfig, TrainingSpecification
 from expunge.errors import InvalidInputError, NotFoundError
 
 MAX_SHARD_COUNT = 4096
@@ -47,6 +47,17 @@ class ModelFingerprint(Struct, frozen=True, array_like=True):
     # The digest of results that depend on the initial state: in a trainer, the state after training on the probe
     # inputs, and in a predictor, their logits under the initial weights. Empty if two runs differ.
     state_digest: bytes = b""
+
+
+class SlotResources(Struct, frozen=True, array_like=True):
+    """What a slot has, or what the train and audit jobs of an ensemble need."""
+
+    device_type: DeviceType = "cpu"
+    thread_count: int = 1
+
+    def satisfies(self, required: "SlotResources") -> bool:
+        """Every slot has a CPU."""
+        return required.device_type in ("cpu", self.device_type) and self.thread_count >= required.thread_count
 
 
 class EnsembleDefinition(Struct, frozen=True, array_like=True):
@@ -121,7 +132,12 @@ def create_built_in_specification(specification: TrainingSpecification) -> Train
 
 
 def is_plug_in(specification: TrainingSpecification) -> bool:
-    return ":" in specification.model.name
+    """The built-in `transformer` counts as one, because it loads files and libraries, and may use a GPU."""
+    return ":" in specification.model.name or specification.model.name == "transformer"
+
+
+def get_required_resources(specification: TrainingSpecification) -> SlotResources:
+    return SlotResources(specification.model.device, specification.model.thread_count)
 
 
 def get_layouts(ensembles: Iterable[EnsembleDefinition]) -> Layouts:

@@ -24,7 +24,12 @@ FIRST_QUORUM_GENERATION = 1
 MAX_LABEL_COUNT = 64
 LABEL_NAME_PATTERN = r"\A[A-Za-z0-9][A-Za-z0-9_-]{0,62}\Z"
 
-Aggregation = Literal["mean_logit", "mean_probability", "majority_vote", "confidence_weighted", "count_weighted"]
+Aggregation = Literal[
+    "mean_logit", "mean_probability", "majority_vote", "confidence_weighted", "count_weighted", "mean_weights"
+]
+DeviceType = Literal["cpu", "cuda"]
+Device = Annotated[str, Meta(pattern=r"^(cpu|cuda:(0|[1-9][0-9]{0,2}))\Z")]
+ThreadCount = Annotated[int, Meta(ge=1, le=1024)]
 IdType = Literal["auto", "string", "integer", "uuid", "phone", "email"]
 Role = Literal["gateway", "controller", "trainer", "predictor", "store", "etcd"]
 # In `--roles` and `cluster.json`, the role "store" covers the store, ledger, reducer and grantor processes.
@@ -78,8 +83,8 @@ class EnsembleConfig(SpecificationSection, frozen=True):
     placement: Literal["hash", "id_block"] = _define_encoded_default("hash")
     # The number of consecutive ids that `id_block` keeps together.
     id_block_size: Annotated[int, Meta(ge=1, le=2**40)] = _define_encoded_default(8192)
-    # How the voters are combined. For models other than `subword` the default is `mean_logit`, or `confidence_weighted`
-    # with `id_block`.
+    # How the voters are combined. The default is `count_weighted` for `subword`, and `mean_weights` for `transformer`.
+    # For other models it is `mean_logit`, or `confidence_weighted` with `id_block`.
     aggregation: Aggregation | None = _define_encoded_default(None)
     # Decides which user ids are valid, and which spellings are one id.
     user_id_type: IdType = _define_encoded_default("string")
@@ -132,13 +137,19 @@ class EnsembleConfig(SpecificationSection, frozen=True):
 
 
 class ModelConfig(SpecificationSection, frozen=True):
-    # `subword`, `logistic`, `network`, or the import path of a plug-in as `package.module:ClassName`. With vectors or
-    # `id_block` the default is `logistic`.
+    # `subword`, `logistic`, `network`, `transformer`, or the import path of a plug-in as `package.module:ClassName`.
+    # With vectors or `id_block` the default is `logistic`.
     name: str = _define_encoded_default("logistic")
     # The model's own settings.
     options: dict[str, Any] = _define_encoded_default({})
     # Selects among the versions of `subword`. Every other model has one.
     version: Annotated[int, Meta(ge=1)] = 1
+    # The SHA-256 of the pretrained base that `options.base` names. Expunge sets it when it first fetches the base.
+    base_digest: Annotated[str, Meta(pattern=r"^([0-9a-f]{64})?\Z")] = ""
+    # With `cuda`, only the slots that have a GPU train and audit the model. Predictions always use the CPU.
+    device: DeviceType = "cpu"
+    # Only slots with at least this many threads train and audit the model. A PyTorch plug-in uses exactly this many.
+    thread_count: ThreadCount = 1
 
 
 class TrainingSpecification(Section, frozen=True):
@@ -191,6 +202,15 @@ class TrainingConfig(Section, frozen=True):
     # (journal/decisions/predictor-tail-latency.md). Turn it on where predictors share busy CPUs with trainers, and
     # latency matters more than recovery time.
     idle_priority: bool = False
+    # The device of each slot of this node, such as `cuda:0` or `cpu`. The list repeats if there are more slots, and its
+    # length is the default of `slots_per_node`.
+    devices: tuple[Device, ...] = ()
+    # The threads that each slot offers to `transformer` and to PyTorch plug-ins. The default number of slots is divided
+    # by it.
+    threads_per_slot: ThreadCount = 1
+
+    def get_slot_device(self, slot_index: int) -> str:
+        return self.devices[slot_index % len(self.devices)] if self.devices else "cpu"
 
 
 class NodeConfig(Section, frozen=True):

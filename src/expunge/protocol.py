@@ -4,7 +4,7 @@ from typing import Generic, Literal, TypeVar
 
 from msgspec import field
 
-from expunge.catalog import Catalog, EnsembleDefinition, ModelFingerprint, PinRole, Routes
+from expunge.catalog import Catalog, EnsembleDefinition, ModelFingerprint, PinRole, Routes, SlotResources
 from expunge.config import NodeConfig, Quorum, QuorumAction, TrainingSpecification
 from expunge.formats import (
     Batch,
@@ -97,6 +97,7 @@ class PollJobs(Request["JobAssignment"], frozen=True):
     known_attempt_ids: list[int]
     # For a new leader to adopt. With None, the trainer sends them only after `JobAssignment.requests_offers`.
     offers: "tuple[OfferedJob, ...] | None" = ()
+    resources: SlotResources = SlotResources()
 
 
 class JobAssignment(Message, frozen=True):
