@@ -119,6 +119,7 @@ before the split into subpackages.
 - [One score from a batched plug-in, and the PyTorch example](decisions/plug-in-determinism.md)
 - [A plug-in trains in its own process](decisions/plug-in-processes.md)
 - [An ensemble is pinned to what its plug-in has loaded](decisions/plug-in-pins.md)
+- [Where a pretrained base is stored](decisions/pretrained-bases.md)
 
 ## Models and accuracy
 

@@ -467,6 +467,10 @@ class AsyncClient:
         )
         await self._gateways.call_long_running(HttpRequest("POST", path, output=output))
 
+    async def download_base_archive(self, base_digest: str, output: BinaryIO) -> None:
+        """Replace the content of the seekable file `output` with the archive of an ensemble's pretrained base."""
+        await self._gateways.call_long_running(HttpRequest("POST", f"/v1/backup/bases/{base_digest}", output=output))
+
     async def complete_backup(self) -> None:
         """Report that a backup is written and verified, which sets `expunge_last_backup_timestamp_seconds`."""
         await self._gateways.call(HttpRequest("POST", "/v1/backup/completion"))

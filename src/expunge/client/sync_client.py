@@ -229,6 +229,7 @@ class Client:
     export_user = create_blocking_method(AsyncClient.export_user)
     search_conflicts = create_blocking_method(AsyncClient.search_conflicts)
     download_backup_archive = create_blocking_method(AsyncClient.download_backup_archive)
+    download_base_archive = create_blocking_method(AsyncClient.download_base_archive)
     complete_backup = create_blocking_method(AsyncClient.complete_backup)
     create_ensemble = create_blocking_method(AsyncClient.create_ensemble)
     get_ensemble = create_blocking_method(AsyncClient.get_ensemble)

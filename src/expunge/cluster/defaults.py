@@ -36,7 +36,9 @@ def create_initial_specification(config: Config, omitted_keys: Collection[str]) 
     Change a default here, never in `expunge.config`, whose defaults give stored specifications their meaning.
     """
     ensemble = replace(config.ensemble, user_id_type="auto", has_checked_ids=True, aggregation=None)
-    model = replace(config.model, name=_select_model_name(config, omitted_keys))
+    model = replace(config.model, name=_select_model_name(config, omitted_keys), base_digest="")
+    if model.name == "transformer":
+        ensemble = replace(ensemble, aggregation="mean_weights")
     if model.name == "subword":
         ensemble, model = replace(ensemble, aggregation="count_weighted"), replace(model, version=2)
     return TrainingSpecification(ensemble, model)

@@ -130,7 +130,9 @@ class Deployment:
     @functools.cached_property
     def trainer_count(self) -> int:
         """The trainer processes of each node."""
-        return self.config.training.slots_per_node or compute_default_slot_count(self._count_local_nodes())
+        training = self.config.training
+        default_count = compute_default_slot_count(self._count_local_nodes() * training.threads_per_slot)
+        return training.slots_per_node or len(training.devices) or default_count
 
     def _count_local_nodes(self) -> int:
         return 1 if self.node_name else len(self.config.cluster.nodes)

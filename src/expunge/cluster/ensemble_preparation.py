@@ -1,7 +1,8 @@
 """Completes and checks the specification of a new ensemble.
 
-A gateway runs this module. Standard input has the JSON of the arguments of `complete_specification`, and of
-`allow_nonconforming_model`. The last line of standard output has the specification and the model's version.
+A gateway runs this module. Standard input has the JSON of the arguments of `complete_specification`, of
+`allow_nonconforming_model`, and of the node's directory. The last line of standard output has the specification and
+the model's version.
 """
 
 import os
@@ -13,13 +14,13 @@ import msgspec
 from msgspec.structs import asdict, replace
 
 from expunge.cluster.defaults import fill_omitted_keys
-from expunge.cluster.preparation import prepare_model_in_process
-from expunge.config import Config, TrainingSpecification
+from expunge.cluster.preparation import BaseAccess, prepare_model_in_process
+from expunge.config import Config, ModelConfig, TrainingSpecification
 from expunge.errors import ExpungeError, InvalidInputError
 
 Tables = Mapping[str, Mapping[str, Any]]
 
-MODEL_KEYS = frozenset({"model.name", "model.version", "model.options", "ensemble.aggregation"})
+MODEL_KEYS = frozenset({*(f"model.{name}" for name in ModelConfig.__struct_fields__), "ensemble.aggregation"})
 # In a node's configuration file without `model.name`, each of these selects a model.
 MODEL_SELECTING_KEYS = ("model.options", "model.version", "ensemble.aggregation", "ensemble.placement")
 
@@ -43,8 +44,10 @@ def complete_specification(tables: Tables, source: TrainingSpecification) -> Tra
     config = fill_omitted_keys(config, omitted_keys, source)
     # The options of one version of a model have other optima than those of the next.
     inherited_options = source.model.options if config.model.version == source.model.version else {}
-    options = inherited_options | tables.get("model", {}).get("options", {})
-    config = replace(config, model=replace(config.model, options=options))
+    given_options = tables.get("model", {}).get("options", {})
+    config = replace(config, model=replace(config.model, options=inherited_options | given_options))
+    if "base" in given_options and "model.base_digest" in omitted_keys:
+        config = fill_omitted_keys(config, ["model.base_digest"], None)  # The source may have other files by now.
     changed_keys = [key for key in MODEL_SELECTING_KEYS if key in given_keys and _is_changed(key, config, source)]
     if changed_keys and new_cluster_config.model.name != source.model.name:
         raise InvalidInputError(
@@ -63,14 +66,15 @@ def _is_changed(key: str, config: Config, source: TrainingSpecification) -> bool
 
 
 def _run_preparation() -> None:
-    tables, source, allows_nonconforming_model = msgspec.json.decode(
-        sys.stdin.buffer.read(), type=tuple[Tables, TrainingSpecification, bool]
+    tables, source, allows_nonconforming_model, node_directory = msgspec.json.decode(
+        sys.stdin.buffer.read(), type=tuple[Tables, TrainingSpecification, bool, str]
     )
     try:
         specification = complete_specification(tables, source)
-        model = prepare_model_in_process(specification)
+        model = prepare_model_in_process(specification, BaseAccess(node_directory, may_fetch=True))
     except ExpungeError as error:
         sys.exit(str(error))
+    specification = replace(specification, model=replace(specification.model, base_digest=model.base_digest))
     if model.error and not allows_nonconforming_model:
         sys.exit(f"{model.error}. To try it anyway, set [serving] allow_nonconforming_model = true on the nodes")
     # A plug-in may have printed without a newline, or started a thread that would delay a normal exit.

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from expunge.catalog import DEFAULT_ENSEMBLE_ID, create_built_in_specification, is_plug_in
 from expunge.cluster.deployment import Deployment, check_stored_model_version, read_model_version, store_deployment
 from expunge.cluster.launcher import Launcher
-from expunge.cluster.preparation import prepare_model
+from expunge.cluster.preparation import BaseAccess, prepare_model
 from expunge.errors import ExpungeError, InvalidInputError
 from expunge.protocol import GetCatalog
 from expunge.services.leader_client import LeaderClient
@@ -30,11 +30,13 @@ def prepare_deployment(
 ) -> Deployment:
     """Check the model, fill the kernel cache and store `deployment`. Return it with the results of the checks."""
     specification = deployment.config.get_specification()
+    is_founding = is_new_cluster and not deployment.is_restoring
+    base_access = BaseAccess(deployment.list_processes()[0].node_directory, may_fetch=is_founding)
     try:
-        model = prepare_model(specification, launcher)
+        model = prepare_model(specification, launcher, base_access)
         check_stored_model_version(deployment, model.version)
     except InvalidInputError as error:
-        if not is_plug_in(specification) or (is_new_cluster and not deployment.is_restoring):
+        if not is_plug_in(specification) or is_founding:
             raise
         deployment = dataclasses.replace(deployment, model_error="", missing_model_error=str(error))
         if is_joining:
@@ -48,6 +50,8 @@ def prepare_deployment(
     if model.error:
         # An existing cluster must still start, since it has erasures to honor. Its health shows the error.
         logger.error(model.error)
+    config = replace(deployment.config, model=replace(deployment.config.model, base_digest=model.base_digest))
+    deployment = dataclasses.replace(deployment, config=config)
     store_deployment(deployment, model.version)
     return dataclasses.replace(deployment, model_error=model.error, missing_model_error="")
 

@@ -9,6 +9,7 @@ from typing import NoReturn
 import msgspec
 
 from expunge.config import ProcessSettings
+from expunge.models.context import assign_slot_resources
 from expunge.services.main import Service, run_service
 from expunge.transport.listen_reports import enable_listen_reports
 
@@ -40,7 +41,9 @@ def run_role(settings: ProcessSettings, service: Service | None = None) -> NoRet
             os.environ[name] = str(value)  # For the programs that this process starts.
             ctypes.CDLL(None).mallopt(_ALLOCATOR_PARAMETERS[name], value)
     if settings.role == "trainer":
+        training = settings.config.training
+        assign_slot_resources(training.get_slot_device(settings.process_index), training.threads_per_slot)
         os.setpriority(os.PRIO_PROCESS, 0, TRAINER_NICENESS)
-        if sys.platform == "linux" and settings.config.training.idle_priority:
+        if sys.platform == "linux" and training.idle_priority:
             os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
     run_service(settings, service)

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 
+from expunge.catalog import is_plug_in
 from expunge.cluster.defaults import PROBE_TIMEOUT_SECONDS, load_initial_config
 from expunge.cluster.deployment import Deployment
 from expunge.cluster.preparation import prepare_model
@@ -22,7 +23,7 @@ def compile_deployment_kernels(deployment: Deployment) -> None:
         try:
             prepare_model(config.get_specification())
         except InvalidInputError as error:
-            if ":" not in config.model.name:
+            if not is_plug_in(config.get_specification()):
                 raise
             logger.warning("the node needs the configuration's plug-in unless its ensemble is deleted: %s", error)
 

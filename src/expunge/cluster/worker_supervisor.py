@@ -20,11 +20,12 @@ from expunge.catalog import EnsembleDefinition, is_plug_in
 from expunge.cluster.credentials import generate_secrets
 from expunge.cluster.files import write_private_file
 from expunge.cluster.fork_server import freeze_objects, set_process_label
-from expunge.cluster.preparation import prepare_model
+from expunge.cluster.preparation import BaseAccess, prepare_model
 from expunge.cluster.processes import RESTART_DELAY_SECONDS, SupervisedProcess, get_kernel_specification
 from expunge.cluster.role_process import run_role
 from expunge.config import NodeConfig, ProcessSettings, TlsConfig
 from expunge.errors import ExpungeError
+from expunge.models.bases import list_base_digests
 from expunge.models.registry import load_model
 from expunge.protocol import WORKER_NAME_PREFIX
 from expunge.services.core_dumps import disable_core_dumps
@@ -40,7 +41,7 @@ EXIT_POLL_SECONDS = 0.02
 
 
 def create_worker_settings(enrollment: Enrollment, directory: Path, host: str, port: int) -> ProcessSettings:
-    """`directory` gets the TLS files and the predictors' counters, and nothing else."""
+    """`directory` gets the TLS files, the pretrained bases and the predictors' counters, and nothing else."""
     config = enrollment.config
     if enrollment.ca_certificate:
         tls = TlsConfig(*(str(directory / name) for name in ("certificate.pem", "key.pem", "ca.pem")))
@@ -62,10 +63,12 @@ def create_worker_settings(enrollment: Enrollment, directory: Path, host: str, p
 
 def _prepare_kernels(settings: ProcessSettings, ensembles: Sequence[EnsembleDefinition]) -> None:
     """Load the kernels, or raise InvalidInputError if this machine lacks the model of one of `ensembles`."""
+    base_access = BaseAccess(settings.node_directory)
     for ensemble in ensembles:
         specification = ensemble.specification
         # A plug-in may start threads or open a GPU, neither of which survives a fork, so only the slots load it.
-        model = prepare_model(specification) if is_plug_in(specification) else load_model(specification)
+        is_isolated = is_plug_in(specification)
+        model = prepare_model(specification, base_access=base_access) if is_isolated else load_model(specification)
         check_model_version(ensemble, create_identity(settings), model.version)
     compile_kernels(get_kernel_specification(settings.config))
 
@@ -86,6 +89,7 @@ class WorkerSupervisor:
         signal.signal(signal.SIGTERM, signal.default_int_handler)
         try:
             disable_core_dumps()
+            asyncio.run(self._services.download_bases(self._settings, list_base_digests(self._ensembles)))
             _prepare_kernels(self._settings, self._ensembles)
             if slot_count:
                 asyncio.run(self._services.load_tombstones(self._settings, timeout_seconds))

@@ -1,6 +1,6 @@
 """The interface that every model implements, and the types of its inputs."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from itertools import accumulate, pairwise
 from typing import Any, NamedTuple, Protocol, TypeVar, runtime_checkable
@@ -115,6 +115,22 @@ class StackedModel(Protocol):
 def is_linear(model: Model) -> bool:
     """Return whether `model` declares that its logit is linear in its exported weights, so that they can be summed."""
     return bool(getattr(model, "is_linear", False))
+
+
+def has_mean_weights(model: Model, ensemble: EnsembleConfig) -> bool:
+    """Return whether a prediction is one call of `model` with the mean of the voters' weights."""
+    aggregation = ensemble.get_aggregation()
+    return aggregation == "mean_weights" or (is_linear(model) and aggregation == "mean_logit")
+
+
+def fold_weights(model: Model, weights: Weights) -> Callable[[Inputs], Array]:
+    """Return the function that computes the logits of the mean `weights`, for all predictions of one version.
+
+    A model may supply it with a method `fold_weights(weights)`, which can do work once that each call would repeat. Its
+    logits may differ from those of `compute_logits` by rounding.
+    """
+    fold: Callable[[Weights], Callable[[Inputs], Array]] | None = getattr(model, "fold_weights", None)
+    return fold(weights) if fold else lambda inputs: model.compute_logits(weights, inputs)
 
 
 def get_logit_shape(ensemble: EnsembleConfig, row_count: int) -> tuple[int, ...]:

@@ -1,5 +1,6 @@
-"""The rules of the `Model` protocol, as checks. Only the check of `is_linear` has a tolerance."""
+"""The rules of the `Model` protocol, as checks. Only those of `is_linear` and `fold_weights` have a tolerance."""
 
+import functools
 import math
 import os
 import subprocess
@@ -27,7 +28,9 @@ from expunge.models.base import (
     TextsWithFeatures,
     Weights,
     count_inputs,
+    fold_weights,
     get_logit_shape,
+    has_mean_weights,
     is_linear,
     pack_texts,
     select_inputs,
@@ -36,7 +39,7 @@ from expunge.models.fingerprints import get_model_paths
 from expunge.models.fused_ensemble import FusedEnsemble
 from expunge.models.kernels.aggregation import RULES, aggregate_logits
 from expunge.models.linear_fusion import LinearFusion
-from expunge.models.registry import BUILT_IN_MODELS, load_model
+from expunge.models.registry import BUILT_IN_MODELS, load_model, needs_base
 from expunge.models.validation import find_weights_error
 from expunge.models.weight_memory import WeightStack, create_memory_file
 from expunge.models.weights import compute_weights_digest, decode_weights, encode_weights
@@ -44,10 +47,13 @@ from expunge.models.weights import compute_weights_digest, decode_weights, encod
 Slice = tuple[Inputs, Labels]
 
 _SLICE_SIZES = (150, 1, 67, 300)
+# The checks train 25 times, which with a pretrained base would take minutes.
+_PRETRAINED_SLICE_SIZES = (9, 1, 5, 40)
 _WORDS = ("free", "Money", "hello", "lunch?", "WIN", "2024", "привет", "Straße", "免费", "😀", "a.example/x", "")
 _PROCESS_TIMEOUT_SECONDS = 600
 _MAX_START_CHECK_SECONDS = 5
 _LINEARITY_TOLERANCE = 1e-5
+_FOLDING_TOLERANCE = 1e-3
 
 
 class CheckResult(msgspec.Struct, frozen=True):
@@ -56,7 +62,11 @@ class CheckResult(msgspec.Struct, frozen=True):
     error: str | None
 
 
-def check_model(specification: TrainingSpecification, max_seconds: float = math.inf) -> list[CheckResult]:
+def check_model(
+    specification: TrainingSpecification,
+    max_seconds: float = math.inf,
+    report_start: Callable[[str], object] = lambda name: None,
+) -> list[CheckResult]:
     """Raise InvalidInputError if the model cannot be loaded. After `max_seconds`, checks of training are skipped."""
     get_model_paths(load_model(specification))
     results = []
@@ -64,6 +74,7 @@ def check_model(specification: TrainingSpecification, max_seconds: float = math.
     for name, run_check in CHECKS.items():
         if time.monotonic() > deadline and name not in _SERVING_CHECKS:
             continue
+        report_start(name)
         try:
             run_check(specification)
             results.append(CheckResult(name, None))
@@ -86,7 +97,8 @@ def find_plug_in_error(specification: TrainingSpecification, max_seconds: float 
 def create_slices(specification: TrainingSpecification, seed: int = 0) -> list[Slice]:
     """Return random slices. Their inputs are views of one buffer, so offsets do not start at 0."""
     generator = np.random.default_rng(seed)
-    bounds = np.cumsum((0, *_SLICE_SIZES))
+    is_pretrained = "base" in specification.model.options and needs_base(specification)
+    bounds = np.cumsum((0, *(_PRETRAINED_SLICE_SIZES if is_pretrained else _SLICE_SIZES)))
     labels = generator.integers(0, 2, bounds[-1], np.int8)
     inputs: Inputs
     if specification.ensemble.feature_count:
@@ -225,10 +237,21 @@ def _check_predictions(specification: TrainingSpecification) -> None:
         logits.shape == shape and logits.dtype == np.float64 and np.isfinite(logits).all(),
         f"compute_logits must return finite float64 values of shape {shape}: {logits.shape=}, {logits.dtype=}",
     )
-    served_model, served_weights = load_model(specification), decode_weights(encode_weights(weights))
+    served_model, served_weights = load_model(specification, "serving"), decode_weights(encode_weights(weights))
+    compute_served_logits: Callable[[Inputs], Array] = functools.partial(served_model.compute_logits, served_weights)
+    if hasattr(model, "fold_weights") and has_mean_weights(model, specification.ensemble):
+        unfolded_logits, logits = logits, fold_weights(model, weights)(inputs)
+        _require_condition(logits.shape == shape, f"the function from fold_weights returns {logits.shape}, not {shape}")
+        _require_condition(
+            np.allclose(logits, unfolded_logits, rtol=_FOLDING_TOLERANCE, atol=_FOLDING_TOLERANCE),
+            f"fold_weights differs from compute_logits: {_describe_difference(logits, unfolded_logits)}",
+        )
+        compute_served_logits = fold_weights(served_model, served_weights)
+        # A predictor holds several versions, and folding one must not change another.
+        fold_weights(served_model, served_model.export_weights(served_model.create_state()))
     for batch_size in (row_count, 7, 1):
         batches = [select_inputs(inputs, start, start + batch_size) for start in range(0, row_count, batch_size)]
-        served_logits = np.concatenate([served_model.compute_logits(served_weights, batch) for batch in batches])
+        served_logits = np.concatenate([compute_served_logits(batch) for batch in batches])
         _require_condition(
             served_logits.tobytes() == logits.tobytes(),
             f"with {batch_size=}, {_describe_difference(served_logits, logits)}: a logit must depend only on `weights`"

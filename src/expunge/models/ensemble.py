@@ -4,7 +4,7 @@ from collections.abc import Mapping
 from typing import Protocol
 
 from expunge.config import TrainingSpecification
-from expunge.models.base import Array, Inputs, Model, Weights, is_linear
+from expunge.models.base import Array, Inputs, Model, Weights, has_mean_weights
 from expunge.models.fused_ensemble import FusedEnsemble, Fusion
 from expunge.models.linear_fusion import LinearFusion
 from expunge.models.logistic import LogisticModel
@@ -40,7 +40,7 @@ def create_fusion(specification: TrainingSpecification, model: Model) -> Fusion 
     A sum of all voters costs less than any selection of them, so it ignores `voters_per_prediction`.
     """
     aggregation = specification.ensemble.get_aggregation()
-    if is_linear(model) and aggregation == "mean_logit":
+    if has_mean_weights(model, specification.ensemble):
         return LinearFusion(model)
     if type(model) is LogisticModel and aggregation == "mean_logit":
         return MeanLogitFusion(model)

@@ -4,7 +4,6 @@ Ensembles store the results (`pins.py`), so the probe inputs and the probe weigh
 """
 
 import contextlib
-import hashlib
 import mmap
 import os
 from collections.abc import Mapping
@@ -24,9 +23,12 @@ from expunge.models.base import (
     Targets,
     TextsWithFeatures,
     Weights,
+    fold_weights,
     get_logit_shape,
+    has_mean_weights,
     pack_texts,
 )
+from expunge.models.file_digests import compute_path_digest, list_files
 from expunge.models.registry import describe_environment
 from expunge.models.weights import compute_weights_digest, decode_weights, list_encoded_parts
 
@@ -63,8 +65,12 @@ def compute_fingerprint(specification: TrainingSpecification, model: Model, role
     logits = {ModelProbe(specification, model).compute_logits() for _ in range(2)}
     compute_digest = _compute_state_digest if role == "training" else _compute_initial_logits_digest
     digests = {compute_digest(specification, model) for _ in range(2)}
+    environment = describe_environment(model)
+    if role == "training" and specification.model.device != "cpu":
+        # A GPU's kernels are selected by its type, the libraries and the shapes, so four inputs would show too little.
+        digests = {blake3(digest + environment.encode()).digest() for digest in digests}
     return ModelFingerprint(
-        describe_environment(model),
+        environment,
         compute_file_digests(model),
         logits.pop() if len(logits) == 1 else b"",
         digests.pop() if len(digests) == 1 else b"",
@@ -72,7 +78,7 @@ def compute_fingerprint(specification: TrainingSpecification, model: Model, role
 
 
 def compute_file_digests(model: Model) -> tuple[tuple[str, bytes], ...]:
-    return tuple((name, _compute_path_digest(path)) for name, path in get_model_paths(model).items())
+    return tuple((name, compute_path_digest(path)) for name, path in get_model_paths(model).items())
 
 
 def get_model_paths(model: Model) -> dict[str, Path]:
@@ -84,13 +90,13 @@ def get_model_paths(model: Model) -> dict[str, Path]:
         raise InvalidInputError('model_files must map names to paths, as in {"base": "/models/base"}')
     paths = {str(name): Path(files[name]) for name in sorted(files)}
     for name, path in paths.items():
-        if not _list_files(path):
+        if not list_files(path):
             raise InvalidInputError(f"model_files[{name!r}] is {str(path)!r}, where there is no file")
     return paths
 
 
 def list_model_files(model: Model) -> list[Path]:
-    return [file_path for path in get_model_paths(model).values() for file_path in _list_files(path)]
+    return [file_path for path in get_model_paths(model).values() for file_path in list_files(path)]
 
 
 def read_file_statuses(paths: list[Path]) -> list[tuple[int, int, int] | None]:
@@ -103,23 +109,6 @@ def read_file_statuses(paths: list[Path]) -> list[tuple[int, int, int] | None]:
         except OSError:
             statuses.append(None)
     return statuses
-
-
-def _list_files(path: Path) -> list[Path]:
-    """Return `path`, or the files below it. Hidden entries and bytecode are left out, since tools keep caches there."""
-    if not path.is_dir():
-        return [path] if path.is_file() else []
-    entries = (entry for entry in path.iterdir() if not entry.name.startswith(".") and entry.name != "__pycache__")
-    return [file_path for entry in sorted(entries) for file_path in _list_files(entry)]
-
-
-def _compute_path_digest(path: Path) -> bytes:
-    """The digest of a file is that of `sha256sum`. That of a directory covers the relative paths of its files too."""
-    if not path.is_dir():
-        with path.open("rb") as file:
-            return hashlib.file_digest(file, "sha256").digest()
-    entries = (os.fsencode(item.relative_to(path)) + b"\0" + _compute_path_digest(item) for item in _list_files(path))
-    return hashlib.sha256(b"".join(entries)).digest()
 
 
 def _compute_state_digest(specification: TrainingSpecification, model: Model) -> bytes:
@@ -138,14 +127,16 @@ def _compute_initial_logits_digest(specification: TrainingSpecification, model: 
         name: np.where(array == 0, _create_probe_array(name, array, True), array)
         for name, array in model.export_weights(model.create_state()).items()
     }
-    return blake3(_compute_probe_logits(model, _copy_aligned(weights), specification.ensemble)).digest()
+    ensemble, weights = specification.ensemble, _copy_aligned(weights)
+    return blake3(_compute_probe_logits(model, weights, ensemble, has_mean_weights(model, ensemble))).digest()
 
 
-def _compute_probe_logits(model: Model, weights: Weights, ensemble: EnsembleConfig) -> bytes:
+def _compute_probe_logits(model: Model, weights: Weights, ensemble: EnsembleConfig, is_folded: bool = False) -> bytes:
     """A plug-in may refuse the inputs or the weights. That result is NaN, and is compared like any other."""
     logits = np.full(get_logit_shape(ensemble, len(_PROBE_TEXTS)), np.nan, "<f8")
     with contextlib.suppress(Exception), np.errstate(all="ignore"):
-        logits[:] = model.compute_logits(weights, _create_probe_inputs(ensemble))
+        inputs = _create_probe_inputs(ensemble)
+        logits[:] = fold_weights(model, weights)(inputs) if is_folded else model.compute_logits(weights, inputs)
     logits[np.isnan(logits)] = np.nan  # NaN has many encodings.
     return logits.tobytes()
 

@@ -1,8 +1,8 @@
-"""The fusion of a plug-in that declares `is_linear`: the mean of its logits is the logit of its mean weights."""
+"""Scores with the mean of the voters' weights: for `mean_weights`, and for `mean_logit` if the model `is_linear`."""
 
 import numpy as np
 
-from expunge.models.base import MAX_LINEAR_WEIGHT, Array, Inputs, Model, Weights
+from expunge.models.base import MAX_LINEAR_WEIGHT, Array, Inputs, Model, Weights, fold_weights
 from expunge.models.fused_ensemble import Accumulators, ScoreFunction
 from expunge.models.kernels.aggregation import RULES, aggregate_logits
 
@@ -29,9 +29,10 @@ class LinearFusion:
             mean = accumulators[name] / (voter_count * _UNITS_PER_WEIGHT)
             weights[name] = mean.astype(array.dtype if array.dtype.kind == "f" else np.float64).reshape(array.shape)
             weights[name].flags.writeable = False
+        compute_logits = fold_weights(self._model, weights)
 
         def compute_scores(inputs: Inputs) -> Array:
-            logits = np.asarray(self._model.compute_logits(weights, inputs))
+            logits = np.asarray(compute_logits(inputs))
             return aggregate_logits(logits[np.newaxis], RULES.index("mean_logit"))
 
         return compute_scores

@@ -14,6 +14,7 @@ from expunge.models.base import (
     TextsWithFeatures,
     Weights,
     get_logit_shape,
+    has_mean_weights,
     is_linear,
     pack_texts,
 )
@@ -43,14 +44,15 @@ def _describe_initial_layout(create_state: Callable[[], State], export_weights: 
 
 def find_weights_error(model: Model, weights: Weights, ensemble: EnsembleConfig) -> str | None:
     """Return why `weights` must not vote, or None if they are valid."""
-    if is_linear(model) or hasattr(model, "compute_stacked_logits"):
+    is_summed = is_linear(model) or has_mean_weights(model, ensemble)
+    if is_summed or hasattr(model, "compute_stacked_logits"):
         layout, expected = _describe_layout(weights), _describe_initial_layout(model.create_state, model.export_weights)
         if layout != expected:
             return f"summed or stacked weights must keep their initial layout ({expected}), not ({layout})"
-    limit = MAX_LINEAR_WEIGHT if is_linear(model) else MAX_WEIGHT
+    limit = MAX_LINEAR_WEIGHT if is_summed else MAX_WEIGHT
     for name, array in weights.items():
         # NaN propagates through `min` and `max`, and fails the comparison.
-        if (array.dtype.kind == "f" or is_linear(model)) and not -limit <= float(array.min(initial=0)) <= float(
+        if (array.dtype.kind == "f" or is_summed) and not -limit <= float(array.min(initial=0)) <= float(
             array.max(initial=0)
         ) <= limit:
             return f"the exported array {name!r} has a value that is not finite or exceeds {limit:.1e}"

@@ -10,7 +10,8 @@ from expunge.formats import ErasureState
 
 # Version 2 has another page for an erasure that matched no record. Version 3 adds the ensemble of each shard.
 # Version 4 says that the counts of a retrained erasure are "unknown", where the others say "not yet known".
-RECEIPT_FORMAT_VERSIONS = (1, 2, 3, 4)
+# Version 5 adds the pretrained bases.
+RECEIPT_FORMAT_VERSIONS = (1, 2, 3, 4, 5)
 # In one request for the receipts of a list of users. The reply has about 1.4 kB for each.
 MAX_RECEIPT_USERS = 20_000
 
@@ -76,7 +77,15 @@ class VersionCheck(StrictBody, frozen=True):
     explanation: str
 
 
-class Receipt(StrictBody, frozen=True):
+class BaseReceipt(StrictBody, frozen=True):
+    """The pretrained files from which the models of an ensemble start. No erasure changes them."""
+
+    ensemble: str
+    name: str
+    sha256: str
+
+
+class Receipt(StrictBody, frozen=True, omit_defaults=True):
     """The signed data. It holds no float, so that its canonical form is the same in every language."""
 
     format_version: int
@@ -87,6 +96,7 @@ class Receipt(StrictBody, frozen=True):
     version_check: VersionCheck | None
     purge_meaning: str
     not_covered: list[str]
+    bases: tuple[BaseReceipt, ...] = ()
 
 
 class SignedReceipt(StrictBody, frozen=True):

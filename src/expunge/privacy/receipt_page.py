@@ -10,7 +10,7 @@ from collections.abc import Sequence
 from datetime import datetime
 from typing import NamedTuple
 
-from expunge.privacy.bodies import ErasureReceipt, Receipt, SignedReceipt
+from expunge.privacy.bodies import BaseReceipt, ErasureReceipt, Receipt, SignedReceipt
 from expunge.privacy.signing import InvalidReceiptError, encode_canonical_json, verify_json
 
 # With this many shards, the receipt of one erasure still prints on one sheet.
@@ -40,6 +40,10 @@ _NO_MATCH_SUMMARY = (
     "No records matched: when this erasure was applied, no record remained under the exact id(s) that it names."
     " Records under another spelling are not affected."
 )
+_BASE_SUMMARY = (
+    "The ensemble's models start from these files, which the cluster did not train. No erasure covers the data that"
+    " they were trained on."
+)
 # Everything but visible ASCII and inner spaces. A fixed class, because Unicode's categories change between releases.
 _UNUSUAL_CHARACTER = re.compile(r"[^!-~ ]|\A | \Z")
 _INVISIBLE_CHARACTER = re.compile(r"[\x00-\x1f\x7f-\xa0\xad\u061c\u2000-\u200f\u2028-\u202f\u205f-\u206f\ufeff]")
@@ -51,8 +55,10 @@ class Section(NamedTuple):
     rows: list[tuple[str, str]]
 
 
-def select_format_version(erasures: Sequence[ErasureReceipt]) -> int:
+def select_format_version(erasures: Sequence[ErasureReceipt], bases: Sequence[BaseReceipt] = ()) -> int:
     """Return the lowest version that describes `erasures` correctly, so that older releases can verify the receipt."""
+    if bases:
+        return 5
     if any(erasure.has_lost_counts() for erasure in erasures):
         return 4
     if any(shard.ensemble for erasure in erasures for shard in erasure.shards):
@@ -122,7 +128,11 @@ def list_sections(receipt: Receipt) -> list[Section]:
         subject = "records under this exact id" if has_no_match else "this user's records"
         summary = f"Version {check.version} {finding} {subject}. {check.explanation}"
         sections.append(Section(f"Check of version {check.version}", summary, []))
-    return sections + [_create_erasure_section(erasure, receipt.format_version) for erasure in receipt.erasures]
+    sections += [_create_erasure_section(erasure, receipt.format_version) for erasure in receipt.erasures]
+    for base in receipt.bases:
+        rows = [("Name", _INVISIBLE_CHARACTER.sub("\ufffd", base.name)), ("SHA-256", base.sha256)]
+        sections.append(Section(f"Pretrained base of ensemble {base.ensemble}", _BASE_SUMMARY, rows))
+    return sections
 
 
 def _list_definitions(receipt: Receipt) -> list[str]:

@@ -13,7 +13,7 @@ from expunge.models.registry import load_model
 
 def load_ensemble_model(ensemble: EnsembleDefinition, identity: ClusterIdentity) -> Model:
     """Raise InvalidInputError unless this machine has the model in the version with which `ensemble` was created."""
-    model = load_model(ensemble.specification)
+    model = load_model(ensemble.specification, "serving")
     check_model_version(ensemble, identity, model.version)
     return model
 

@@ -21,6 +21,7 @@ import msgspec
 import uvloop
 
 from expunge.config import ProcessSettings
+from expunge.models.bases import get_base_store, use_base_store
 from expunge.services.core_dumps import disable_core_dumps
 
 logger = logging.getLogger("expunge.services.main")
@@ -71,6 +72,7 @@ def run_service(settings: ProcessSettings, service: Service | None = None) -> No
     """Run `service`, by default that of `settings.role`, and end the process."""
     os.umask(0o077)
     disable_core_dumps()
+    use_base_store(get_base_store(settings.node_directory))
     threading.Thread(target=exit_when_input_closes, name="supervisor-watch", daemon=True).start()
     # A thread writes the log, so that a stalled disk blocks no event loop.
     handler = logging.handlers.QueueHandler(queue.SimpleQueue())

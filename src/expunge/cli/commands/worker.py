@@ -8,6 +8,7 @@ import tempfile
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 from yarl import URL
 
 from expunge.cli.connection import DEFAULT_CONNECTION, ClusterAddress, ConnectionOptions, find_cluster
@@ -17,8 +18,10 @@ from expunge.client.gateways import Gateways
 from expunge.client.session import HttpRequest, HttpSession, decode_reply
 from expunge.cluster.resource_limits import count_usable_cpus
 from expunge.cluster.validation import check_plaintext_hosts
+from expunge.config import TrainingConfig
 from expunge.errors import InvalidInputError
 from expunge.format_versions import PROTOCOL_VERSION
+from expunge.models.context import resolve_gpu_id
 from expunge.services.worker.protocol import (
     ENROLLMENT_PATH,
     Enrollment,
@@ -33,6 +36,8 @@ MAX_PROCESS_COUNT = 1024
 def run_worker(
     *,
     slots: int | None = None,
+    device: tuple[str, ...] = (),
+    threads: int = 1,
     predictors: int = 0,
     host: str | None = None,
     port: int = 0,
@@ -46,7 +51,12 @@ def run_worker(
     Parameters
     ----------
     slots
-        The number of trainer slots. The default is one for each usable CPU, or none with --predictors.
+        The number of trainer slots. The default is one for each --device, or else the usable CPUs divided by --threads,
+        or none with --predictors.
+    device
+        The device of a slot, such as cuda:0. Repeat it for several, which the slots take in turn.
+    threads
+        The threads that each slot offers to `transformer` and to PyTorch plug-ins.
     predictors
         The number of predictor processes. They share one port.
     host
@@ -56,8 +66,9 @@ def run_worker(
     json
         Print the result as JSON.
     """
+    _check_slot_resources(device, threads)
     if slots is None:
-        slots = 0 if predictors else count_usable_cpus()
+        slots = len(device) or (0 if predictors else max(1, count_usable_cpus() // threads))
     if not (min(slots, predictors) >= 0 and 1 <= slots + predictors <= MAX_PROCESS_COUNT):
         raise InvalidInputError(
             f"--slots {slots} and --predictors {predictors} must not be negative, and total 1 to {MAX_PROCESS_COUNT}"
@@ -77,6 +88,8 @@ def run_worker(
             check_plaintext_hosts(enrollment.config.cluster, [request.predictor_host])
         from expunge.cluster.worker_supervisor import WorkerSupervisor, create_worker_settings
 
+        training = replace(enrollment.config.training, devices=device, threads_per_slot=threads)
+        enrollment = replace(enrollment, config=replace(enrollment.config, training=training))
         directory = resources.enter_context(tempfile.TemporaryDirectory(prefix="expunge-worker-"))
         settings = create_worker_settings(enrollment, Path(directory), host or "", port)
         url = settings.config.cluster.get_url(settings.node, "predictor") if predictors else None
@@ -88,6 +101,18 @@ def run_worker(
         WorkerSupervisor(enrollment, settings).run_until_stopped(
             slots, predictors, connection.timeout_seconds, lambda: print_result(result, text, json)
         )
+
+
+def _check_slot_resources(devices: tuple[str, ...], thread_count: int) -> None:
+    try:
+        msgspec.convert({"devices": devices, "threads_per_slot": thread_count}, TrainingConfig)
+    except msgspec.ValidationError:
+        raise InvalidInputError(
+            f"each --device must be cpu or cuda:INDEX, and --threads from 1 to 1024: got {list(devices)} and"
+            f" {thread_count}"
+        ) from None
+    for device in set(devices) - {"cpu"}:
+        resolve_gpu_id(device)
 
 
 def _find_local_address(address: ClusterAddress) -> str:

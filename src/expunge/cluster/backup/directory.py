@@ -1,4 +1,4 @@
-"""A backup directory: one archive for each built shard, one for the ledger, and a summary that is written last."""
+"""A backup directory: one archive for each built shard, each base and the ledger, and a summary written last."""
 
 import fcntl
 import functools
@@ -32,6 +32,7 @@ from expunge.errors import (
 )
 from expunge.format_versions import BACKUP_FORMAT
 from expunge.formats import ShardCopy
+from expunge.models.bases import list_base_digests
 from expunge.storage.backup_files import ArchiveReader, LedgerCopy
 from expunge.storage.disk.durability import sync_descriptor
 from expunge.storage.ledger.protocol import LedgerItem
@@ -45,7 +46,7 @@ RETRY_DELAY_SECONDS = 1
 # After a restore, a shard is refused for as long as copy jobs add records to its ensemble.
 COPY_TIMEOUT_SECONDS = 120
 # What a killed backup can leave: archives, and the temporary file of the summary.
-_INCOMPLETE_FILE_NAME = re.compile(r"(shard-\d{4,}|ledger)\.archive|\.backup\.json")
+_INCOMPLETE_FILE_NAME = re.compile(r"(shard-\d{4,}|base-[0-9a-f]{64}|ledger)\.archive|\.backup\.json")
 
 Contents = TypeVar("Contents")
 
@@ -66,6 +67,10 @@ class BackupSummary(msgspec.Struct, frozen=True):
 
 def get_shard_file_name(shard_index: int) -> str:
     return f"shard-{shard_index:04d}.archive"
+
+
+def get_base_file_name(base_digest: str) -> str:
+    return f"base-{base_digest}.archive"
 
 
 def create_backup(client: Client, directory: Path, report_progress: Callable[[int, int], None]) -> BackupSummary:
@@ -159,6 +164,11 @@ def _download_archives(client: Client, directory: Path, report_progress: Callabl
             record_count += shard.contents.record_count
         model_count += shard.contents.model is not None
         size_bytes += shard.size
+    for base_digest in list_base_digests(catalog.ensembles):
+        download = functools.partial(client.download_base_archive, base_digest)
+        base = _download_archive(download, directory / get_base_file_name(base_digest), str)
+        digests[get_base_file_name(base_digest)] = base.digest.hex()
+        size_bytes += base.size
     identity = ledger.contents.identity
     return BackupSummary(
         BACKUP_FORMAT.version,
@@ -211,6 +221,9 @@ class Backup:
         self.summary = summary or _read_summary(directory)
         self.ledger = self._verify_archive(LEDGER_FILE_NAME, LedgerCopy)
         self.catalog = self._create_catalog()
+        self.base_digests = list_base_digests(self.catalog.ensembles)
+        for base_digest in self.base_digests:
+            self._verify_archive(get_base_file_name(base_digest), str)
         shard_indexes = [index for item in self.catalog.ensembles if item.is_ready for index in item.shard_indexes]
         self.shards = list(
             map_in_threads(lambda index: self._verify_archive(get_shard_file_name(index), ShardCopy), shard_indexes)
@@ -243,6 +256,9 @@ class Backup:
 
     def open_shard(self, shard_index: int) -> ArchiveReader[ShardCopy]:
         return ArchiveReader(self._directory / get_shard_file_name(shard_index), ShardCopy)
+
+    def open_base(self, base_digest: str) -> ArchiveReader[str]:
+        return ArchiveReader(self._directory / get_base_file_name(base_digest), str)
 
     def iterate_ledger_pages(self) -> Iterator[list[LedgerItem]]:
         """Yield a consistent state of the ledger, as non-empty pages in key order."""

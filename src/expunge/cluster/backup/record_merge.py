@@ -16,7 +16,7 @@ from expunge.control.replicas import get_layout
 from expunge.data.kernels.parallel import DEFAULT_THREAD_COUNT, map_in_threads
 from expunge.data.tombstones.index import TombstoneIndex
 from expunge.formats import BatchObject, ShardCopy, get_shard_group
-from expunge.models.registry import load_model
+from expunge.models.registry import find_model_version
 from expunge.recovery.evidence import Inventory
 from expunge.recovery.plan import RecoveryPlan
 from expunge.services.object_access import BlockingObjectAccess
@@ -65,7 +65,7 @@ class RecordMerge:
         return {
             ensemble.id: ShardRestorer(
                 ensemble.specification,
-                load_model(ensemble.specification).version,  # `Restoration` has compared it.
+                find_model_version(ensemble.specification),  # `Restoration` has compared it.
                 tombstones,
                 plan.history.ledger.head,
                 finished_sequence=plan.find_finished_sequence(),

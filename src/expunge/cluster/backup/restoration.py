@@ -38,6 +38,7 @@ from expunge.errors import (
 )
 from expunge.formats import BATCH_GROUP, ClusterIdentity
 from expunge.identity.claims import RestoreMode
+from expunge.models.registry import find_model_version
 from expunge.protocol import GetLedgerHead
 from expunge.recovery.evidence import (
     BackupContents,
@@ -53,7 +54,8 @@ from expunge.recovery.ledger_copies import LedgerCopies
 from expunge.recovery.nodes import call_available_nodes
 from expunge.recovery.plan import RecoveryPlan, plan_recovery
 from expunge.recovery.shards import ShardPlan
-from expunge.services.ensemble_models import load_ensemble_model
+from expunge.services.bases.client import restore_base
+from expunge.services.ensemble_models import check_model_version
 from expunge.services.identity import IDENTITY_KEY
 from expunge.storage.ledger.client import Ledger
 from expunge.storage.metadata.commit_log import CommitLog, Position, read_position
@@ -201,6 +203,7 @@ class Restoration:
             plan = _create_plan(evidence)
         await self.archives.claim_bucket_prefix()
         try:
+            await self._restore_bases()
             await self._execute_plan(store, log, evidence, plan, observer)
         except DiskFullError as error:
             raise DiskFullError(
@@ -219,6 +222,12 @@ class Restoration:
             return evidence
         await self._disks.scan_objects()
         return dataclasses.replace(evidence, inventory=self._disks.create_inventory())
+
+    async def _restore_bases(self) -> None:
+        if self._backup is not None:
+            for base_digest in self._backup.base_digests:
+                with self._backup.open_base(base_digest) as archive:
+                    await restore_base(self._pool, list(self._disks.descriptions), archive)
 
     async def _check_free_space(self, evidence: Evidence, plan: RecoveryPlan) -> None:
         if not self._cluster.s3:
@@ -264,7 +273,7 @@ class Restoration:
         """A missing plug-in must fail before anything has changed."""
         for ensemble in shards.catalog.ensembles:
             try:
-                load_ensemble_model(ensemble, self._identity)
+                check_model_version(ensemble, self._identity, find_model_version(ensemble.specification))
             except InvalidInputError as error:
                 if shards.newest_catalog.find_ensemble(ensemble.id):
                     raise

@@ -27,7 +27,7 @@ from expunge.control.quorum.changes import compute_majority_size
 from expunge.data.tombstones.keys import compute_key_fingerprint
 from expunge.errors import ConflictError, InvalidInputError, UnavailableError
 from expunge.formats import ClusterIdentity
-from expunge.models.registry import load_model
+from expunge.models.registry import find_model_version
 from expunge.recovery.plan import LOST_LEDGER_ADVICE
 from expunge.services.store.identity_copy import read_bucket_identity
 from expunge.storage.metadata.commit_log import LeadershipLostError, read_position
@@ -77,7 +77,7 @@ def _find_model_version(deployment: Deployment, backup: Backup | None) -> str:
     if backup and backup.catalog.find_ensemble(DEFAULT_ENSEMBLE_ID) is None:
         return backup.ledger.identity.model_version
     stored_version = "" if backup else read_model_version(deployment)
-    return stored_version or load_model(deployment.config.get_specification()).version
+    return stored_version or find_model_version(deployment.config.get_specification())
 
 
 async def _fetch_surviving_disk(deployment: Deployment) -> DiskDescription | None:

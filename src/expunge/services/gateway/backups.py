@@ -14,8 +14,9 @@ from starlette.responses import PlainTextResponse, Response, StreamingResponse
 
 from expunge.catalog import EnsembleDefinition, get_local_index
 from expunge.control.erasure.purge import PIN_TIMEOUT_SECONDS
-from expunge.errors import ExpungeError, ObjectUnavailableError
+from expunge.errors import ExpungeError, NotFoundError, ObjectUnavailableError
 from expunge.formats import ShardCopy
+from expunge.models.bases import get_base_store, list_base_digests
 from expunge.services.gateway.context import GatewayContext
 from expunge.services.gateway.ensemble_routes import EnsembleQuery, fetch_requested_shard
 from expunge.services.gateway.http import Endpoint, describe_exception
@@ -25,6 +26,7 @@ from expunge.services.identity import create_identity
 from expunge.services.object_access import BlockingObjectAccess
 from expunge.services.openapi import Contract
 from expunge.storage.backup_files import ARCHIVE_CONTENT_TYPE, ArchiveWriter, LedgerCopy
+from expunge.storage.base_files import BaseReader
 from expunge.storage.ledger.client import Ledger
 from expunge.storage.ledger.protocol import create_item
 from expunge.training.shard_copy import ShardCopier
@@ -67,6 +69,7 @@ class BackupRoutes:
                 self.back_up_shard,
                 Contract(ARCHIVE_CONTENT_TYPE, query=EnsembleQuery),
             ),
+            Endpoint("POST", "/v1/backup/bases/{digest}", "admin", self.back_up_base, Contract(ARCHIVE_CONTENT_TYPE)),
             Endpoint("POST", "/v1/backup/ledger", "admin", self.back_up_ledger, Contract(ARCHIVE_CONTENT_TYPE)),
             Endpoint("POST", "/v1/backup/completion", "admin", self.complete_backup, Contract("text/plain")),
         ]
@@ -75,6 +78,14 @@ class BackupRoutes:
         """Return an archive of a shard's remaining records and clean model."""
         ensemble, shard_index = await fetch_requested_shard(self._context, request)
         producer = functools.partial(self._copy_shard, ensemble, shard_index)
+        return StreamingResponse(self._stream_archive(producer), media_type=ARCHIVE_CONTENT_TYPE)
+
+    async def back_up_base(self, request: Request) -> Response:
+        """Return an archive of the pretrained base with this SHA-256."""
+        digest = request.path_params["digest"]
+        if digest not in list_base_digests((await self._context.fetch_catalog()).ensembles):
+            raise NotFoundError("no ensemble has a base with this digest")
+        producer = functools.partial(self._copy_base, digest)
         return StreamingResponse(self._stream_archive(producer), media_type=ARCHIVE_CONTENT_TYPE)
 
     async def back_up_ledger(self, request: Request) -> Response:
@@ -128,6 +139,16 @@ class BackupRoutes:
                     f" are down, or the shard changed after its pin ended; a pin lasts"
                     f" {PIN_TIMEOUT_SECONDS} s, or until the leader changes"
                 ) from error
+
+    async def _copy_base(self, digest: str, writer: ArchiveWriter, objects: BlockingObjectAccess) -> str:
+        def write_parts() -> None:
+            reader = BaseReader(get_base_store(self._context.settings.node_directory) / digest)
+            for number, data in enumerate(reader.iterate_parts()):
+                writer.start_put(str(number), data)
+
+        await self._context.store_base(digest)
+        await asyncio.get_running_loop().run_in_executor(self._executor, write_parts)
+        return digest
 
     async def _copy_ledger(self, writer: ArchiveWriter, objects: BlockingObjectAccess) -> LedgerCopy:
         ledger = self._context.ledger

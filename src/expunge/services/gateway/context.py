@@ -7,6 +7,8 @@ from expunge.catalog import Catalog, EnsembleDefinition, create_default_catalog
 from expunge.config import ProcessSettings
 from expunge.errors import UnavailableError
 from expunge.protocol import GetCatalog, GetLedgerHead, Reply, Request
+from expunge.services.bases.client import STORE_TIMEOUT_SECONDS, replicate_base
+from expunge.services.bases.protocol import StoreBase
 from expunge.services.leader_client import LeaderClient
 from expunge.services.node_ledger import NodeLedger
 from expunge.services.tombstone_follower import TombstoneFollower
@@ -55,6 +57,14 @@ class GatewayContext:
         if await http_request.is_disconnected():
             raise UnavailableError("the client has closed the connection, so the request was not applied")
         return await self.leader.call(change)
+
+    async def replicate_base(self, digest: str) -> None:
+        await replicate_base(self._pool, self.nodes, digest)
+
+    async def store_base(self, digest: str) -> None:
+        """Return once this node has a verified copy of the base."""
+        node = self.settings.node
+        await self._pool.call(node.host, node.get_port("store"), StoreBase(digest), STORE_TIMEOUT_SECONDS)
 
     async def check_ledger(self) -> None:
         """Raise UnavailableError if the ledger awaits a repair. It may then lack finished erasures."""

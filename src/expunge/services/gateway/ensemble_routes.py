@@ -121,6 +121,8 @@ class EnsembleRoutes:
         source = next(repeated_ensembles, catalog.get_ensemble(None))
         async with self._preparation_lock:
             specification, model_version = await self._prepare_ensemble(body, source.specification)
+        if base_digest := specification.model.base_digest:
+            await self._context.replicate_base(base_digest)
         await self._change_catalog(
             request, protocol.CreateEnsemble(name, specification, model_version, revision, digest)
         )
@@ -193,13 +195,14 @@ class EnsembleRoutes:
         self, body: api.EnsembleBody, source: TrainingSpecification
     ) -> tuple[TrainingSpecification, str]:
         """Return the complete specification and the model's version. A subprocess keeps plug-in code out of here."""
-        allows_nonconforming_model = self._context.settings.config.serving.allow_nonconforming_model
+        settings = self._context.settings
+        arguments = body, source, settings.config.serving.allow_nonconforming_model, settings.node_directory
         pipe, module = asyncio.subprocess.PIPE, "expunge.cluster.ensemble_preparation"
         process = await asyncio.create_subprocess_exec(
             sys.executable, "-m", module, stdin=pipe, stdout=pipe, stderr=pipe
         )
         try:
-            output, errors = await process.communicate(msgspec.json.encode((body, source, allows_nonconforming_model)))
+            output, errors = await process.communicate(msgspec.json.encode(arguments))
         finally:
             if process.returncode is None:
                 process.kill()

@@ -12,7 +12,7 @@ from expunge.data.records.placement import compute_shard_indexes
 from expunge.data.tombstones.index import TombstoneIndex, compute_user_hashes
 from expunge.errors import NotFoundError, UnavailableError
 from expunge.formats import ErasureDetails, VoterRecord
-from expunge.privacy.bodies import ErasureReceipt, Receipt, SignedReceipt, VersionCheck
+from expunge.privacy.bodies import BaseReceipt, ErasureReceipt, Receipt, SignedReceipt, VersionCheck
 from expunge.privacy.receipt_page import select_format_version
 from expunge.privacy.receipts import LOST_COUNTS_NOTE, NOT_COVERED, PURGE_MEANINGS, ErasureOutcome, check_version
 from expunge.privacy.signing import ReceiptSigner
@@ -74,6 +74,7 @@ class ReceiptIssuer:
         return await asyncio.to_thread(list, map(sign_user_receipt, user_ids, user_hashes, outcome_lists))
 
     async def read_tombstones(self) -> TombstoneIndex:
+        await self._context.fetch_catalog()  # A receipt names its bases.
         return await self._context.tombstones.load_index(await self._context.leader.call(protocol.GetLedgerHead()))
 
     async def read_outcomes(self, tombstones: TombstoneIndex, erasure_ids: list[str]) -> dict[str, ErasureOutcome]:
@@ -122,8 +123,13 @@ class ReceiptIssuer:
         self, user_id: str | None, erasures: list[ErasureReceipt], version_check: VersionCheck | None = None
     ) -> SignedReceipt:
         has_lost_counts = any(erasure.has_lost_counts() for erasure in erasures)
+        bases = tuple(
+            BaseReceipt(ensemble.name, str(model.options["base"]), model.base_digest)
+            for ensemble in self._context.catalog.ensembles
+            if (model := ensemble.specification.model).base_digest
+        )
         receipt = Receipt(
-            format_version=select_format_version(erasures),
+            format_version=select_format_version(erasures, bases),
             key_fingerprint=self._signer.key.key_fingerprint,
             issued_at=datetime.now(UTC),
             user_id=user_id,
@@ -131,5 +137,6 @@ class ReceiptIssuer:
             version_check=version_check,
             purge_meaning=PURGE_MEANINGS[self._context.settings.config.cluster.object_store],
             not_covered=[*NOT_COVERED, LOST_COUNTS_NOTE] if has_lost_counts else list(NOT_COVERED),
+            bases=bases,
         )
         return self._signer.sign_receipt(receipt)

@@ -39,7 +39,7 @@ class LoadedPlugIn:
     def __init__(self, specification: TrainingSpecification, role: PinRole, buffers: SharedBuffers) -> None:
         self._specification = specification
         self._buffers = buffers
-        self.model = load_model(specification)
+        self.model = load_model(specification, role)
         self._file_statuses = read_file_statuses(list_model_files(self.model))
         # This also warms the plug-in up, so that no job's duration includes a compilation.
         self.fingerprint = compute_fingerprint(specification, self.model, role)

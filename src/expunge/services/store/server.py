@@ -13,6 +13,7 @@ from expunge.config import ProcessSettings
 from expunge.control.state.deltas import apply_view_delta
 from expunge.errors import ForbiddenError, InvalidInputError, UnavailableError
 from expunge.protocol import PollSweep, Request, SweepView
+from expunge.services.bases.server import BaseServer
 from expunge.services.bucket_check import BucketChecker
 from expunge.services.identity import create_identity
 from expunge.services.leader_client import LeaderClient
@@ -118,6 +119,8 @@ class Store:
             handlers[UploadObject] = functools.partial(self._upload_object, directory)
             handlers[ReportCorruptCopy] = functools.partial(self._record_suspect_key, directory)
         handlers[RecoverBatches] = functools.partial(self._recover_batches, bucket)
+        self._bases = BaseServer(settings, pool, bucket, lambda: self._references.view)
+        handlers |= self._bases.get_handlers()
         self._catalog_writer = CatalogWriter(settings.node_directory, bucket)
         # None once this process has written the cluster's identity to it.
         self._unidentified_bucket = bucket
@@ -126,7 +129,7 @@ class Store:
         handlers[GetCatchUpWaitReason] = self._get_catch_up_wait_reason
         self._server = RpcServer(settings.secrets.list_accepted_values("internal_token"), cluster.tls, handlers)
         self._relay = WorkerRelay(settings, pool, self._objects)
-        worker_handlers = self._relay.get_handlers()
+        worker_handlers = self._relay.get_handlers() | self._bases.get_worker_handlers()
         self._server.add_tokens(
             list_relay_tokens(settings),
             {request_type: self._refuse_while_draining(handler) for request_type, handler in worker_handlers.items()},
@@ -178,6 +181,7 @@ class Store:
         self._initial_attempt_id = find_last_attempt_id(itertools.chain(*self._directory.sizes.values()))
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._write_behind.run())
+            tasks.create_task(self._bases.run(self._has_unread_data))
             if self._bucket is not None:
                 self._start_bucket_checks(self._bucket[0], tasks)
             while True:
@@ -238,6 +242,12 @@ class Store:
 
         return handle_request
 
+    def _list_sweepers(self) -> list[Sweeper]:
+        return [self._sweeper, self._bucket[1]] if self._bucket else [self._sweeper]
+
+    def _has_unread_data(self) -> bool:
+        return any(sweeper.has_unread_data for sweeper in self._list_sweepers())
+
     def _is_drained(self) -> bool:
         has_uploads = self._bucket is not None and self._bucket[0].has_unfinished_uploads()
         return self._is_draining and not has_uploads and not any(self._directory.sizes.values())
@@ -275,7 +285,6 @@ class Store:
         absent_directories = self._list_absent_directories()
         config, roles = self._settings.config, self._settings.node_roles
         known_view = self._references.view
-        sweepers = [self._sweeper, self._bucket[1]] if self._bucket else [self._sweeper]
         listed_attempt_id = self._bucket[0].last_listed_attempt_id if self._bucket else 0
         request = PollSweep(
             self._settings.node,
@@ -300,8 +309,8 @@ class Store:
             disk_list=self._disk_list.data,
             may_hold_objects=not self._is_drained(),
             is_disk_full=self._directory.is_full(),
-            has_unread_data=any(sweeper.has_unread_data for sweeper in sweepers),
-            awaits_manifests=any(sweeper.awaits_manifests for sweeper in sweepers),
+            has_unread_data=self._has_unread_data(),
+            awaits_manifests=any(sweeper.awaits_manifests for sweeper in self._list_sweepers()),
             last_attempt_id=max(self._initial_attempt_id, listed_attempt_id, known_view.last_attempt_id),
         )
         try:

@@ -7,8 +7,10 @@ from expunge.config import ProcessSettings
 from expunge.data.tombstones.keys import RestrictedKey
 from expunge.data.tombstones.runs import TombstoneRun
 from expunge.errors import UnavailableError
+from expunge.models.bases import get_base_store
 from expunge.protocol import GetLedgerHead
 from expunge.services.authorization import TokenDigests
+from expunge.services.bases.downloader import BaseDownloader
 from expunge.services.predictor.batcher import WaitLimits
 from expunge.services.predictor.server import Predictor, prepare_predictor_process
 from expunge.services.tombstone_follower import TombstoneFollower
@@ -34,6 +36,7 @@ class WorkerServices:
     def __init__(self, enrollment: Enrollment) -> None:
         self._relay_token = enrollment.relay_token
         self._key = RestrictedKey(enrollment.training_keys)
+        self._downloading_role = "trainer" if enrollment.training_keys else "predictor"
         self._tombstone_runs: list[TombstoneRun] = []
 
     async def load_tombstones(self, settings: ProcessSettings, timeout_seconds: float) -> None:
@@ -47,7 +50,10 @@ class WorkerServices:
         relay = self._create_relay_client(settings)
         leader, ledger, objects = RelayedLeader(relay), RelayedLedger(relay), RelayedObjectStore(relay)
         follower = TombstoneFollower(ledger, self._key, None, self._tombstone_runs)
-        await Trainer(settings, leader, objects, follower, AuditLedger(ledger)).run_until_stopped(stop)
+        async with asyncio.TaskGroup() as tasks:
+            downloads = tasks.create_task(self._follow_bases(settings))
+            await Trainer(settings, leader, objects, follower, AuditLedger(ledger)).run_until_stopped(stop)
+            downloads.cancel()
 
     async def run_predictor(self, settings: ProcessSettings, stop: asyncio.Event) -> None:
         limits = prepare_predictor_process(settings)
@@ -60,8 +66,22 @@ class WorkerServices:
         )
         async with asyncio.TaskGroup() as tasks:
             refresh = tasks.create_task(_follow_token_rotations(relay, predictor))
+            downloads = tasks.create_task(self._follow_bases(settings))
             await predictor.serve(stop)
             refresh.cancel()
+            downloads.cancel()
+
+    async def download_bases(self, settings: ProcessSettings, digests: list[str]) -> None:
+        async with self._create_relay_client(settings).pool as pool:
+            downloader = BaseDownloader(get_base_store(settings.node_directory), pool)
+            await downloader.try_downloads(digests, settings.config.cluster.nodes)
+
+    async def _follow_bases(self, settings: ProcessSettings) -> None:
+        """One process of a worker downloads the bases of new ensembles for all."""
+        if (settings.role, settings.process_index) == (self._downloading_role, 0):
+            async with self._create_relay_client(settings).pool as pool:
+                downloader = BaseDownloader(get_base_store(settings.node_directory), pool)
+                await downloader.follow_nodes(settings.config.cluster.nodes)
 
     def _create_relay_client(self, settings: ProcessSettings) -> RelayClient:
         cluster = settings.config.cluster

@@ -1,0 +1,127 @@
+"""A pretrained base is fetched once, and the cluster then needs only its own copies."""
+
+import os
+import shutil
+import signal
+from contextlib import ExitStack
+
+import pytest
+
+from expunge.errors import InvalidInputError
+from expunge.models.file_digests import compute_path_digest
+from expunge.privacy.receipt_page import render_page, verify_receipt
+from tests.support.base_plug_ins import MODEL_NAME, write_base
+from tests.support.commands import run_expunge
+from tests.support.ensembles import build_ensemble, check_ensembles
+from tests.support.garage import format_s3_config
+from tests.support.restores import run_backup, run_restore
+from tests.support.system import create_config, create_records, remove_users
+from tests.support.waiting import WAIT_SECONDS, wait_until
+from tests.support.workers import run_worker
+from tests.system.test_cluster_identity import NodeSet
+
+RECORDS = create_records(40)
+
+
+def create_tables(source):
+    return {
+        "ensemble": {"aggregation": "mean_weights"},
+        "model": {"name": MODEL_NAME, "options": {"base": str(source)}},
+    }
+
+
+def create_default_config(source):
+    return (
+        f'[ensemble]\nshard_count = 2\naggregation = "mean_weights"\n[training]\nslots_per_node = 1\n'
+        f'[model]\nname = "{MODEL_NAME}"\noptions = {{ base = "{source}" }}\n'
+    )
+
+
+def test_base_reaches_workers_and_empty_disks_and_returns_from_a_backup(start_cluster, tmp_path):
+    source = write_base(tmp_path / "source", 0.25)
+    digest = compute_path_digest(source).hex()
+    cluster = start_cluster(create_config())
+    copies = [cluster.data_directory / f"node-{index}/bases/{digest}" for index in range(3)]
+    description = cluster.read_description()
+    variables = {"EXPUNGE_GATEWAY_URLS": ",".join(description.gateway_urls), "EXPUNGE_TOKEN": description.worker_token}
+    variables["PYTHONPATH"] = os.getcwd()
+    with cluster.create_client() as client, run_worker(tmp_path / "worker", variables, "--slots=1") as worker:
+        worker.read_announcement()
+        client.ingest(RECORDS)
+        with pytest.raises(InvalidInputError, match="is no directory on"):
+            client.create_ensemble("pretrained", create_tables(tmp_path / "absent"))
+        with pytest.raises(InvalidInputError, match="contains the cluster's data directory"):
+            client.create_ensemble("pretrained", create_tables(tmp_path))
+        status = client.create_ensemble("pretrained", create_tables(source))
+        assert status.specification.model.base_digest == digest
+        assert sum(copy.is_dir() for copy in copies) >= 2
+        write_base(source, -1)  # No process may read the source again.
+        client.wait_until_built("pretrained", WAIT_SECONDS)
+        client.promote_ensemble("pretrained")
+
+        cluster.signal_processes(signal.SIGSTOP, role="trainer")
+        client.erase(["u0", "u1"]).wait("retrained", WAIT_SECONDS)
+        cluster.signal_processes(signal.SIGCONT, role="trainer")
+        signed = client.get_receipt(user_id="u0")
+        receipt = verify_receipt(render_page(signed).encode(), client.get_receipt_key().public_key_pem.encode())
+        assert [(base.ensemble, base.name, base.sha256) for base in receipt.bases] == [
+            ("pretrained", str(source), digest)
+        ]
+        assert digest in render_page(signed).partition("<script")[0]
+
+        wait_until(lambda: all(copy.is_dir() for copy in copies))
+        write_base(copies[0], 7)
+        cluster.signal_processes(signal.SIGKILL, node="node-0", role="predictor")
+        wait_until(lambda: copies[0].is_dir() and compute_path_digest(copies[0]).hex() == digest)
+        run_backup(cluster, tmp_path / "backup")
+    cluster.stop()
+    for copy in copies:
+        shutil.rmtree(copy)
+    run_restore(cluster, tmp_path / "backup")
+    cluster.start()
+    with cluster.create_client() as client:
+        # Without `base`, a new ensemble has the stored one.
+        build_ensemble(client, "reseeded", {"ensemble": {"seed": 3}})
+        write_base(source, 0.25)  # The expected weights are computed from it.
+        check_ensembles(client, remove_users(RECORDS, ["u0", "u1"]), ["default", "pretrained", "reseeded"])
+
+
+def test_base_of_the_default_ensemble_is_fetched_only_at_the_founding(start_cluster, tmp_path):
+    source = write_base(tmp_path / "source", 0.25)
+    cluster = start_cluster(create_default_config(source))
+    with cluster.create_client() as client:
+        client.ingest(RECORDS)
+        client.wait_until_settled(WAIT_SECONDS)
+        scores = client.predict(["text"]).scores
+    cluster.stop()
+    shutil.rmtree(source)
+    shutil.rmtree(cluster.data_directory / "node-0/bases")
+    cluster.start()
+    cluster.signal_processes(signal.SIGSTOP, node="node-1", role="predictor")
+    cluster.signal_processes(signal.SIGSTOP, node="node-2", role="predictor")
+    with cluster.create_client() as client:
+        assert client.predict(["text"], timeout_seconds=WAIT_SECONDS).scores == scores
+    cluster.signal_processes(signal.SIGCONT)
+
+
+def test_base_returns_from_the_bucket_after_the_loss_of_every_disk(tmp_path, mock_s3):
+    source = write_base(tmp_path / "source", 0.25)
+    with ExitStack() as resources:
+        nodes = NodeSet(tmp_path, resources)
+        nodes.cluster_keys += format_s3_config(mock_s3.config).removeprefix("[cluster]\n")
+        nodes.start_nodes("c", "c")
+        with nodes.create_client() as client:
+            client.ingest(RECORDS)
+            build_ensemble(client, "pretrained", create_tables(source))
+            scores = client.predict(["text"], ensemble="pretrained").scores
+        shutil.rmtree(source)
+        nodes.wipe_nodes("c")
+        nodes.start_nodes("c", "c", "--restore")
+        result = run_expunge("restore", "--config", tmp_path / "c.toml", "--from-disks", "--allow-lost-ledger")
+        assert result.returncode == 0, result.stderr
+        nodes.stop_nodes("c")
+        nodes.start_nodes("c", "c")
+        with nodes.create_client() as client:
+            client.wait_until_built("pretrained", WAIT_SECONDS)
+            client.wait_until_settled(WAIT_SECONDS, ensemble="pretrained")
+            assert client.predict(["text"], ensemble="pretrained").scores == scores
