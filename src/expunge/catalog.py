@@ -80,6 +80,13 @@ class EnsembleDefinition(Struct, frozen=True, array_like=True):
     serving_pin: ModelFingerprint | None = None
     # The first conformance check that a plug-in fails, or "". None until a trainer has run all checks.
     check_error: str | None = None
+    # By output name, sorted. Any other output has `[serving] threshold`.
+    thresholds: tuple[tuple[str, float], ...] = ()
+
+    def get_thresholds(self, default_threshold: float) -> dict[str, float]:
+        """Return the threshold of each of `label_names` in their order, or else that of the one output "label"."""
+        names, thresholds = self.specification.ensemble.label_names or ("label",), dict(self.thresholds)
+        return {name: thresholds.get(name, default_threshold) for name in names}
 
     @property
     def is_ready(self) -> bool:

@@ -625,6 +625,14 @@ class UnpinEnsemble(Request[Catalog], frozen=True):
     revision: int | None = None
 
 
+class SetThresholds(Request[Catalog], frozen=True):
+    """Replace `EnsembleDefinition.thresholds`."""
+
+    name: str
+    thresholds: tuple[tuple[str, float], ...]
+    revision: int | None = None
+
+
 class ReportModelCheck(Request[None], frozen=True):
     ensemble_id: int
     # See `EnsembleDefinition.check_error`.
