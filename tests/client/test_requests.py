@@ -100,7 +100,7 @@ async def test_invalid_erasure_is_not_sent(cluster: FakeCluster, client: AsyncCl
     assert not cluster.gateways[0].requests
 
 
-@pytest.mark.parametrize("arguments", [{}, {"texts": "abc"}, {"texts": [b"a"]}, {"texts": ["a"], "features": [[1]]}])
+@pytest.mark.parametrize("arguments", [{}, {"texts": "abc"}, {"texts": [b"a"]}, {"texts": ["a"], "features": "1"}])
 async def test_invalid_prediction_input_is_refused(client: AsyncClient, arguments: dict) -> None:
     with pytest.raises(InvalidInputError):
         await client.predict(**arguments)

@@ -154,11 +154,14 @@ def create_prediction_requests() -> list[bytes]:
 
 
 class ImmediateBatcher:
+    def get_extra_feature_count(self) -> int:
+        return 2
+
     def submit_request(self, connection, index, inputs, body_size, min_version, encode_response, ensemble_name) -> None:
         if isinstance(inputs[0], str):
             pack_texts(inputs)
         connection.send_response(
-            index, encode_response(ServedVersion(1, 1, 1, 0.5), [0.5] * len(inputs), [1] * len(inputs))
+            index, encode_response(ServedVersion(1, 1, 1, np.array([0.5])), [0.5] * len(inputs), [1] * len(inputs))
         )
 
 

@@ -13,10 +13,10 @@ from tests.support.waiting import WAIT_SECONDS, wait_until_async
 async def test_long_request_ends_when_the_sdk_cancels_it(tmp_path, monkeypatch):
     scored_inputs, is_cancelled, compute_scores = [], threading.Event(), Scorer.compute_scores
 
-    def record_inputs(scorer, ensemble, inputs, body_bytes):
+    def record_inputs(scorer, ensemble, config, inputs, body_bytes):
         scored_inputs.extend(inputs)
         assert "cancelled" not in inputs or is_cancelled.wait(WAIT_SECONDS)
-        return compute_scores(scorer, ensemble, inputs, body_bytes)
+        return compute_scores(scorer, ensemble, config, inputs, body_bytes)
 
     async with start_predictor(tmp_path, create_config(model=PLUGIN)) as running:
         slow_down_plugin(monkeypatch)

@@ -54,7 +54,7 @@ async def test_nan_logit_is_an_error_under_every_aggregation(tmp_path, monkeypat
 def test_model_that_omits_a_score_gives_an_error():
     ensemble = Mock(compute_scores=lambda inputs: np.zeros(1))
     assert (
-        str(scoring.Scorer(EnsembleConfig()).compute_scores(ensemble, ["a", "b"], 2))
+        str(scoring.Scorer().compute_scores(ensemble, EnsembleConfig(), ["a", "b"], 2))
         == "the model returned 1 scores for 2 inputs"
     )
 
@@ -87,11 +87,11 @@ class BlockedScoring:
         self._gates = [threading.Event() for _ in range(16)]
         compute_scores = scoring.Scorer.compute_scores
 
-        def block_and_compute_scores(scorer, ensemble, inputs, body_bytes):
+        def block_and_compute_scores(scorer, ensemble, config, inputs, body_bytes):
             if texts[len(texts) // 2] in inputs:
                 self.blocked_voter_counts.add(ensemble.voter_count)
                 self._gates[ensemble.voter_count].wait(30)
-            return compute_scores(scorer, ensemble, inputs, body_bytes)
+            return compute_scores(scorer, ensemble, config, inputs, body_bytes)
 
         monkeypatch.setattr(scoring.Scorer, "compute_scores", block_and_compute_scores)
         monkeypatch.setattr(scoring.Scorer, "can_run_inline", lambda *_: False)

@@ -87,17 +87,19 @@ def check_record(record: object, index: int) -> None:
 def encode_prediction_body(
     texts: Iterable[str] | None, features: Iterable[Sequence[float]] | None, ensemble: str | None = None
 ) -> bytes:
-    if features is not None and texts is None:
+    fields: dict[str, object] = {}
+    if texts is not None:
+        check_collection(texts, "texts")
+        fields["texts"] = texts = list(texts)
+        for index, text in enumerate(texts):
+            if not isinstance(text, str):
+                raise InvalidInputError(f"texts[{index}] must be a string, not {type(text).__name__}")
+    if features is not None:
         check_collection(features, "features", max_dimension_count=2)
-        return encode_json({"features": list(features), "ensemble": ensemble}, "features")
-    if texts is None or features is not None:
-        raise InvalidInputError("pass either texts or features")
-    check_collection(texts, "texts")
-    texts = list(texts)
-    for index, text in enumerate(texts):
-        if not isinstance(text, str):
-            raise InvalidInputError(f"texts[{index}] must be a string, not {type(text).__name__}")
-    return encode_json({"texts": texts, "ensemble": ensemble}, "texts")
+        fields["features"] = list(features)
+    if not fields:
+        raise InvalidInputError("pass texts, features or both")
+    return encode_json(fields | {"ensemble": ensemble}, " or ".join(fields))
 
 
 def convert_user_ids(user_ids: Iterable[Id]) -> list[str]:

@@ -46,7 +46,7 @@ class PredictionBatcher:
         self._rounds = rounds
         self._limits = limits
         refusals = RefusalPacer(tasks)
-        self._create_queue = functools.partial(ScoringQueue, config, lease, loader, rounds, metrics, refusals, tasks)
+        self._create_queue = functools.partial(ScoringQueue, lease, loader, rounds, metrics, refusals, tasks)
         self._queue = self._create_queue(ensemble_name=None)
         # Shadow traffic has its own queues, so that a slow model does not fill that of the promoted ensemble.
         self._named_queues: dict[str, ScoringQueue] = {}
@@ -79,6 +79,10 @@ class PredictionBatcher:
         group.requests.append((connection, index, len(inputs), body_size, encoder))
         group.inputs.extend(inputs)
         group.body_bytes += body_size
+
+    def get_extra_feature_count(self) -> int:
+        """Return the length of the vectors that a request may have beside its texts. Other ensembles ignore them."""
+        return max(item.specification.ensemble.extra_feature_count for item in self._loader.catalog.ensembles)
 
     def check_waiting_requests(self) -> None:
         """Call this when the lease or the version changes, and periodically for the timeout."""

@@ -8,9 +8,15 @@ from numpy.typing import ArrayLike, NDArray
 
 from expunge.api import MAX_PREDICT_INPUTS, MAX_TEXT_BYTES
 from expunge.errors import InvalidInputError
-from expunge.models.base import Inputs, pack_texts
+from expunge.models.base import Inputs, TextsWithFeatures, pack_texts
 
 MAX_VERSION = 2**53 - 1
+
+
+class TextWithFeatures(str):
+    """An input with both. It is a text to an ensemble without `extra_feature_count`."""
+
+    features: NDArray[np.float32]
 
 
 def parse_version(value: object, name: str) -> int:
@@ -43,6 +49,36 @@ def convert_features(values: ArrayLike, feature_count: int) -> list[NDArray[np.f
     return list(matrix)
 
 
+def add_features(texts: list[str], vectors: Sequence[ArrayLike | None], feature_count: int) -> list[str]:
+    """Return `texts` with their `vectors`. `feature_count` is 0 if no ensemble has `extra_feature_count`."""
+    if not feature_count:
+        raise InvalidInputError("no ensemble has extra_feature_count, so none takes `features` beside texts")
+    if len(vectors) != len(texts):
+        raise InvalidInputError(f"the request has {len(texts)} texts, but {len(vectors)} feature vectors")
+    rows = [np.zeros(feature_count) if vector is None else vector for vector in vectors]
+    check_vector_sizes(rows, feature_count)
+    inputs = list(texts)
+    for index, features in enumerate(convert_features(np.array(rows), feature_count)):
+        if vectors[index] is not None:
+            inputs[index] = text = TextWithFeatures(texts[index])
+            text.features = features
+    return inputs
+
+
+def check_vector_sizes(vectors: Sequence[Any], feature_count: int) -> None:
+    for row_index, row in enumerate(vectors):
+        if len(row) != feature_count:
+            raise InvalidInputError(f"feature vector {row_index} has {len(row)} values, not {feature_count}")
+
+
 def pack_inputs(inputs: list[Any]) -> Inputs:
     """Pack a non-empty list of validated texts or feature vectors for the model."""
     return pack_texts(inputs) if isinstance(inputs[0], str) else np.array(inputs, dtype=np.float32)
+
+
+def pack_texts_with_features(inputs: list[str], feature_count: int) -> TextsWithFeatures:
+    features, has_features = np.zeros((len(inputs), feature_count), np.float32), np.zeros(len(inputs), np.bool_)
+    for index, text in enumerate(inputs):
+        if isinstance(text, TextWithFeatures):
+            features[index], has_features[index] = text.features, True
+    return TextsWithFeatures(pack_texts(inputs), features, has_features)

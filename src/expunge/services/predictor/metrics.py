@@ -20,6 +20,7 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Histo
 from prometheus_client.registry import Collector
 
 from expunge.services.clock import read_clock
+from expunge.services.predictor.score_counts import PROCESS_BYTES, ScoreCounts
 
 TABLE_FILE_NAME = "expunge-predictor-metrics"
 PREFIX = "expunge_predictor_"
@@ -46,12 +47,12 @@ RATE_SAMPLE_COUNT = 5
 def _map_table(node_directory: Path, process_count: int) -> mmap.mmap:
     """The table is not on a disk, where a write to its page can wait for the writeback of that page."""
     if process_count == 1:
-        return mmap.mmap(-1, ROW_BYTES)
+        return mmap.mmap(-1, ROW_BYTES + PROCESS_BYTES)
     directory = Path("/dev/shm") if sys.platform == "linux" else node_directory
     directory.mkdir(parents=True, exist_ok=True)
     path = directory / f"{TABLE_FILE_NAME}-{os.geteuid()}-{hashlib.sha256(bytes(node_directory)).hexdigest()[:16]}"
     with open(os.open(path, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o600), "r+b") as file:
-        file.truncate(process_count * ROW_BYTES)
+        file.truncate(process_count * (ROW_BYTES + PROCESS_BYTES))
         return mmap.mmap(file.fileno(), 0)
 
 
@@ -59,7 +60,9 @@ class PredictorMetrics(Collector):
     """Writes the row of `process_index`, and reads all rows."""
 
     def __init__(self, node_directory: Path, process_index: int, process_count: int) -> None:
-        table = memoryview(_map_table(node_directory, process_count)).cast("d")
+        memory = memoryview(_map_table(node_directory, process_count))
+        self.score_counts = ScoreCounts(memory[process_count * ROW_BYTES :], process_index)
+        table = memory.cast("d")
         self._rows = [table[index * ROW_LENGTH : (index + 1) * ROW_LENGTH] for index in range(process_count)]
         self._row = self._rows[process_index]
         self._row.cast("B")[:] = bytes(ROW_BYTES)
@@ -113,3 +116,4 @@ class PredictorMetrics(Collector):
             buckets = zip([*map(str, DURATION_BOUNDS), "+Inf"], accumulate(row[len(COLUMNS) :]), strict=True)
             duration.add_metric(process, list(buckets), row[COLUMNS["duration_sum"]])
         yield from (*counters.values(), *gauges.values(), lease, responses, duration)
+        yield from self.score_counts.collect_metrics(PREFIX)

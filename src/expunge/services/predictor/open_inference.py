@@ -2,7 +2,8 @@
 
 import math
 import struct
-from functools import partial
+from collections.abc import Collection
+from functools import lru_cache, partial
 from importlib.metadata import version as get_package_version
 from typing import Annotated, Any
 
@@ -12,12 +13,19 @@ from msgspec import Meta, Struct
 
 from expunge.api import MAX_PREDICT_INPUTS
 from expunge.catalog import PROMOTED_MODEL_NAME
+from expunge.config import MAX_LABEL_COUNT, EnsembleConfig
 from expunge.data.records.json_limits import check_value_count
 from expunge.data.records.json_strings import decode_replacing_surrogates
 from expunge.errors import InvalidInputError, NotFoundError
 from expunge.services.predictor.batcher import PredictionBatcher
 from expunge.services.predictor.connections import Body, Handler, HttpConnection
-from expunge.services.predictor.inputs import check_input_count, check_text_sizes, convert_features, parse_version
+from expunge.services.predictor.inputs import (
+    add_features,
+    check_input_count,
+    check_text_sizes,
+    convert_features,
+    parse_version,
+)
 from expunge.services.predictor.predict_route import create_body_error
 from expunge.services.predictor.request_groups import ServedVersion
 from expunge.services.predictor.responses import JSON_CONTENT_TYPE, encode_response
@@ -52,10 +60,10 @@ class RequestedOutput(Struct):
 
 
 class InferenceRequest(Struct):
-    inputs: Annotated[list[InputTensor], Meta(min_length=1, max_length=1)]
+    inputs: Annotated[list[InputTensor], Meta(min_length=1, max_length=2)]
     id: str | None = None
     parameters: Parameters | None = None
-    outputs: Annotated[list[RequestedOutput], Meta(max_length=len(OUTPUT_TYPES))] | None = None
+    outputs: Annotated[list[RequestedOutput], Meta(max_length=len(OUTPUT_TYPES) * (MAX_LABEL_COUNT + 1))] | None = None
 
 
 decode_request = msgspec.json.Decoder(InferenceRequest).decode
@@ -72,15 +80,28 @@ def describe_server(model_names: list[str]) -> dict[str, Any]:
     }
 
 
-def describe_model(ensemble_name: str | None, feature_count: int, version: int) -> dict[str, Any]:
-    text_input = {"name": "text", "datatype": "BYTES", "shape": [-1]}
-    feature_input = {"name": "features", "datatype": "FP32", "shape": [-1, feature_count]}
+@lru_cache(maxsize=16)
+def list_outputs(label_names: tuple[str, ...], default_label_name: str | None) -> dict[str, tuple[str, int]]:
+    """Return each tensor's key of OUTPUT_TYPES and its label's index, by a name such as "score" or "spam.score"."""
+    prefixes = {f"{name}.": index for index, name in enumerate(label_names)}
+    if default_label_name is not None or not label_names:
+        prefixes = {"": prefixes.get(f"{default_label_name}.", 0)} | prefixes
+    return {prefix + kind: (kind, index) for prefix, index in prefixes.items() for kind in OUTPUT_TYPES}
+
+
+def describe_model(ensemble_name: str | None, config: EnsembleConfig, version: int) -> dict[str, Any]:
+    inputs = [] if config.feature_count else [{"name": "text", "datatype": "BYTES", "shape": [-1]}]
+    if feature_count := config.feature_count or config.extra_feature_count:
+        inputs.append({"name": "features", "datatype": "FP32", "shape": [-1, feature_count]})
+    outputs = list_outputs(config.label_names, config.default_label_name)
     return {
         "name": ensemble_name or PROMOTED_MODEL_NAME,
         "versions": [str(version)] if version >= 0 else [],
         "platform": "expunge_sisa",
-        "inputs": [feature_input if feature_count else text_input],
-        "outputs": [{"name": name, "datatype": types[0], "shape": [-1]} for name, types in OUTPUT_TYPES.items()],
+        "inputs": inputs,
+        "outputs": [
+            {"name": name, "datatype": OUTPUT_TYPES[kind][0], "shape": [-1]} for name, (kind, _) in outputs.items()
+        ],
     }
 
 
@@ -139,42 +160,52 @@ def read_features(tensor: InputTensor, binary_data: bytes | None, feature_count:
     return convert_features(values, feature_count)
 
 
-def read_inputs(tensor: InputTensor, trailing_data: bytes, feature_count: int) -> list[Any]:
-    """`trailing_data` is the part of the body after the JSON object."""
-    binary_size = (tensor.parameters or Parameters()).binary_data_size
-    if len(trailing_data) != (binary_size or 0):
+def read_inputs(tensors: list[InputTensor], trailing_data: bytes, feature_count: int, extra_count: int) -> list[Any]:
+    """`trailing_data` is the part of the body after the JSON object. `extra_count` is as in `add_features`."""
+    parts, binary_size = [], 0
+    for tensor in tensors:
+        size = (tensor.parameters or Parameters()).binary_data_size
+        parts.append((tensor, None if size is None else trailing_data[binary_size : binary_size + size]))
+        binary_size += size or 0
+    if len(trailing_data) != binary_size:
         raise InvalidInputError(f"{len(trailing_data)} bytes follow the JSON, but binary_data_size is {binary_size}")
-    binary_data = None if binary_size is None else trailing_data
-    return read_features(tensor, binary_data, feature_count) if feature_count else read_texts(tensor, binary_data)
+    if len(parts) == 1:
+        return read_features(*parts[0], feature_count) if feature_count else read_texts(*parts[0])
+    if not extra_count:
+        raise InvalidInputError("a request has one input, unless an ensemble has extra_feature_count")
+    text_part, feature_part = sorted(parts, key=lambda part: part[0].name != "text")
+    return add_features(read_texts(*text_part), read_features(*feature_part, extra_count), extra_count)
 
 
-def select_outputs(request: InferenceRequest) -> dict[str, bool]:
-    """Return, for each requested output, whether it is sent as binary data."""
+def select_outputs(request: InferenceRequest, names: Collection[str]) -> dict[str, bool]:
+    """Return, for each requested output among `names`, whether it is sent as binary data."""
     is_binary_default = (request.parameters or Parameters()).binary_data_output
     outputs = {}
-    for output in request.outputs or map(RequestedOutput, OUTPUT_TYPES):
-        if output.name not in OUTPUT_TYPES:
-            raise InvalidInputError(f"an output must be one of {list(OUTPUT_TYPES)}")
+    for output in request.outputs or map(RequestedOutput, names):
+        if output.name not in names:
+            raise InvalidInputError(f"an output must be one of {list(names)}")
         is_binary = (output.parameters or Parameters()).binary_data
         outputs[output.name] = is_binary_default if is_binary is None else is_binary
     return outputs
 
 
 def encode_inference(
-    request_id: str | None,
-    outputs: dict[str, bool],
+    request: InferenceRequest,
     ensemble_name: str | None,
     requested_version: int | None,
     served: ServedVersion,
     scores: list[float],
     labels: list[int],
 ) -> bytes:
+    """The outputs are checked only here, because they are those of the ensemble that has answered."""
     check_served_version(requested_version, served.version)
+    outputs = list_outputs(served.config.label_names, served.config.default_label_name)
     tensors = []
     binary_data = b""
-    for name, is_binary in outputs.items():
-        datatype, format_character = OUTPUT_TYPES[name]
-        values = scores if name == "score" else labels
+    for name, is_binary in select_outputs(request, outputs).items():
+        kind, label_index = outputs[name]
+        datatype, format_character = OUTPUT_TYPES[kind]
+        values = (scores if kind == "score" else labels)[label_index :: len(served.output_names)]
         tensor: dict[str, Any] = {"name": name, "datatype": datatype, "shape": [len(values)]}
         if is_binary:
             data = struct.pack(f"<{len(values)}{format_character}", *values)
@@ -186,7 +217,7 @@ def encode_inference(
     response = {
         "model_name": ensemble_name or PROMOTED_MODEL_NAME,
         "model_version": str(served.version),
-        "id": request_id or "",
+        "id": request.id or "",
         "parameters": {
             "voting_shards": served.voting_shards,
             "total_shards": served.total_shards,
@@ -219,10 +250,11 @@ def create_infer_handler(
         if json_size > len(body):
             raise InvalidInputError(f"Inference-Header-Content-Length exceeds the body's {len(body)} bytes")
         json_body = body[:json_size]
-        check_value_count(json_body, MAX_PREDICT_INPUTS * max(feature_count, 1))
+        extra_count = batcher.get_extra_feature_count()
+        check_value_count(json_body, MAX_PREDICT_INPUTS * max(feature_count, 1 + extra_count))
         try:
             request = decode_replacing_surrogates(decode_request, json_body)
-            inputs = read_inputs(request.inputs[0], bytes(body[json_size:]), feature_count)
+            inputs = read_inputs(request.inputs, bytes(body[json_size:]), feature_count, extra_count)
         except (msgspec.DecodeError, ValueError) as error:
             raise create_body_error(error) from None
         except RecursionError:
@@ -230,7 +262,8 @@ def create_infer_handler(
         min_version = header_min_version
         if request.parameters is not None and request.parameters.min_version is not None:
             min_version = max(parse_version(request.parameters.min_version, "min_version"), min_version or 0)
-        encoder = partial(encode_inference, request.id, select_outputs(request), ensemble_name, requested_version)
+        request.inputs = []  # Their raw data refers to the body.
+        encoder = partial(encode_inference, request, ensemble_name, requested_version)
         batcher.submit_request(connection, index, inputs, len(body), min_version, encoder, ensemble_name)
 
     return handle_inference

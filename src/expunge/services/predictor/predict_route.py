@@ -9,13 +9,19 @@ import msgspec
 import numpy as np
 from msgspec import Meta, Struct
 
-from expunge.api import MAX_PREDICT_INPUTS, MAX_TEXT_BYTES, Prediction
+from expunge.api import MAX_PREDICT_INPUTS, MAX_TEXT_BYTES, LabelOutput, Prediction
 from expunge.data.records.json_limits import check_value_count, find_item_separator
 from expunge.data.records.json_strings import decode_replacing_surrogates
 from expunge.errors import InvalidInputError
 from expunge.services.predictor.batcher import PredictionBatcher
 from expunge.services.predictor.connections import Body, Handler, HttpConnection
-from expunge.services.predictor.inputs import check_input_count, check_text_sizes, convert_features
+from expunge.services.predictor.inputs import (
+    add_features,
+    check_input_count,
+    check_text_sizes,
+    check_vector_sizes,
+    convert_features,
+)
 from expunge.services.predictor.request_groups import ServedVersion
 
 INPUT_COUNT_LIMITS = Meta(min_length=1, max_length=MAX_PREDICT_INPUTS)
@@ -32,6 +38,8 @@ RESPONSE_HEAD_TEMPLATE = (
 class TextBody(Struct, forbid_unknown_fields=True, gc=False):
     texts: Annotated[list[str], INPUT_COUNT_LIMITS]
     ensemble: str | None = None
+    # With `extra_feature_count`: a vector, or null, for each text.
+    features: list[list[float] | None] | None = None
 
 
 class FeatureBody(Struct, forbid_unknown_fields=True, gc=False):
@@ -54,15 +62,44 @@ def encode_response_parts(served: ServedVersion, list_bytes: int) -> list[bytes]
     Short requests have few distinct sizes, so nearly every call is a cache hit. An ensemble's name has no brackets.
     """
     prediction = Prediction(served.version, [], [], served.voting_shards, served.total_shards, served.ensemble_name)
-    parts = encode_json(prediction).split(b"[]")
+    parts = encode_json(prediction).replace(b',"outputs":{}', b"").split(b"[]")
     parts[0] = RESPONSE_HEAD_TEMPLATE % (sum(map(len, parts)) + list_bytes, served.version) + parts[0]
     return parts
 
 
 def encode_prediction(served: ServedVersion, scores: list[float], labels: list[int]) -> bytes:
+    if served.config.label_names:
+        return encode_named_prediction(served, scores, labels)
     score_list, label_list = encode_json(scores), encode_json(labels)
     prefix, separator, suffix = encode_response_parts(served, len(score_list) + len(label_list))
     return b"".join((prefix, score_list, separator, label_list, suffix))
+
+
+def create_named_prediction(served: ServedVersion, scores: list[Any], labels: list[int]) -> Prediction:
+    names = served.output_names
+    outputs = {
+        name: LabelOutput(scores[index :: len(names)], labels[index :: len(names)]) for index, name in enumerate(names)
+    }
+    default = outputs.get(served.config.default_label_name or "") or LabelOutput([], [])
+    counts = served.voting_shards, served.total_shards
+    return Prediction(served.version, default.scores, default.labels, *counts, served.ensemble_name, outputs)
+
+
+@lru_cache(maxsize=1024)
+def encode_one_input_template(served: ServedVersion, labels: bytes) -> bytes:
+    """Return the body for one input with `labels`, with `%b` in place of each score. No name has a percent sign."""
+    return encode_json(create_named_prediction(served, [msgspec.Raw(b"%b")] * len(labels), list(labels)))
+
+
+def encode_named_prediction(served: ServedVersion, scores: list[float], labels: list[int]) -> bytes:
+    """Most requests have one input, and few combinations of labels occur. A template takes a third of the time."""
+    if len(scores) > len(served.output_names):
+        body = encode_json(create_named_prediction(served, scores, labels))
+    else:
+        if (name := served.config.default_label_name) is not None:
+            scores = [scores[served.output_names.index(name)], *scores]
+        body = encode_one_input_template(served, bytes(labels)) % tuple(encode_json(scores)[1:-1].split(b","))
+    return RESPONSE_HEAD_TEMPLATE % (len(body), served.version) + body
 
 
 def create_body_error(error: ValueError | msgspec.DecodeError) -> InvalidInputError:
@@ -70,16 +107,18 @@ def create_body_error(error: ValueError | msgspec.DecodeError) -> InvalidInputEr
     return InvalidInputError(f"invalid request body: {'not UTF-8' if isinstance(error, UnicodeError) else error}")
 
 
-def decode_texts(body: Body) -> DecodedBody:
+def decode_texts(body: Body, extra_feature_count: int = 0) -> DecodedBody:
     is_large = len(body) > MAX_TEXT_BYTES
     if is_large:
-        check_value_count(body, MAX_PREDICT_INPUTS)
+        check_value_count(body, MAX_PREDICT_INPUTS * (1 + extra_feature_count))
     try:
         request = decode_replacing_surrogates(decode_text_body, body)
     except (msgspec.DecodeError, UnicodeError) as error:
         raise create_body_error(error) from None
     if is_large:
         check_text_sizes(request.texts)
+    if request.features is not None:
+        return add_features(request.texts, request.features, extra_feature_count), request.ensemble
     return request.texts, request.ensemble
 
 
@@ -90,9 +129,7 @@ def decode_features(feature_count: int, body: Body) -> DecodedBody:
     except (msgspec.DecodeError, UnicodeError) as error:
         expected = f"this ensemble takes `features`, vectors of {feature_count} numbers"
         raise InvalidInputError(f"{create_body_error(error)}; {expected}") from None
-    for row_index, row in enumerate(request.features):
-        if len(row) != feature_count:
-            raise InvalidInputError(f"feature vector {row_index} has {len(row)} values, not {feature_count}")
+    check_vector_sizes(request.features, feature_count)
     return convert_features(request.features, feature_count), request.ensemble
 
 
@@ -145,13 +182,15 @@ def decode_next_part(
 
 
 def create_predict_handler(batcher: PredictionBatcher, feature_count: int, min_version: int | None) -> Handler:
-    decode_inputs: Callable[[Body], DecodedBody] = (
-        partial(decode_features, feature_count) if feature_count else decode_texts
-    )
+    def decode_inputs(body: Body) -> DecodedBody:
+        if feature_count:
+            return decode_features(feature_count, body)
+        return decode_texts(body, batcher.get_extra_feature_count())
 
     def handle_request(connection: HttpConnection, index: int, body: Body) -> None:
         body_size = len(body)
-        if body_size < 2 * DECODE_STEP_BYTES:
+        # A body with two lists cannot be split.
+        if body_size < 2 * DECODE_STEP_BYTES or (batcher.get_extra_feature_count() and b'"features"' in body):
             inputs, name = decode_inputs(body)
             batcher.submit_request(connection, index, inputs, body_size, min_version, encode_prediction, name)
         else:
@@ -168,7 +207,7 @@ def create_predict_handler(batcher: PredictionBatcher, feature_count: int, min_v
             request = decode_text_body(body) if body_size <= MAX_TEXT_BYTES else None
         except (msgspec.DecodeError, UnicodeError):
             request = None
-        if request is None:
+        if request is None or request.features is not None:
             handle_request(connection, index, body)
         else:
             batcher.submit_request(

@@ -5,7 +5,9 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from expunge.catalog import DEFAULT_ENSEMBLE_NAME
+from expunge.config import EnsembleConfig
 from expunge.errors import ExpungeError
+from expunge.models.base import Array
 from expunge.services.predictor.connections import HttpConnection
 
 
@@ -16,11 +18,15 @@ class ServedVersion:
     version: int
     voting_shards: int
     total_shards: int
-    threshold: float
+    # The threshold (float64) of each of `output_names`.
+    thresholds: Array
     ensemble_name: str = DEFAULT_ENSEMBLE_NAME
+    config: EnsembleConfig = field(default_factory=EnsembleConfig)
+    output_names: tuple[str, ...] = ("label",)
 
 
-# Returns the HTTP response for one request's scores and labels, or raises ExpungeError.
+# Returns the HTTP response for one request's scores and labels, or raises ExpungeError. With `label_names`, the
+# lists have the values of the first input, in the order of the names, then those of the second, and so on.
 Encoder = Callable[[ServedVersion, list[float], list[int]], bytes]
 
 

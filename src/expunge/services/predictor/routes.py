@@ -151,9 +151,9 @@ class Routes:
         return encode_json_response(200 if is_ready else NOT_READY_STATUS, body)
 
     def _report_model_metadata(self, ensemble_name: str | None, version: int | None) -> bytes:
-        self._status.get_catalog().get_ensemble(ensemble_name)
+        config = self._status.get_catalog().get_ensemble(ensemble_name).specification.ensemble
         open_inference.check_served_version(version, self._status.get_version())
-        model = open_inference.describe_model(ensemble_name, self._feature_count, self._status.get_version())
+        model = open_inference.describe_model(ensemble_name, config, self._status.get_version())
         return encode_json_response(200, model)
 
     def _report_metrics(self) -> bytes:

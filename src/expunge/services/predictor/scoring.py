@@ -7,11 +7,14 @@ import math
 import time
 from typing import Any
 
+import numpy as np
+
 from expunge.config import EnsembleConfig
 from expunge.errors import ExpungeError
+from expunge.models.base import Array, Inputs, get_logit_shape
 from expunge.models.ensemble import ServedEnsemble
 from expunge.models.validation import create_probe_input
-from expunge.services.predictor.inputs import pack_inputs
+from expunge.services.predictor.inputs import pack_inputs, pack_texts_with_features
 from expunge.services.predictor.plug_in_monitor import ModelChangedError
 
 logger = logging.getLogger(__name__)
@@ -44,9 +47,8 @@ class Scorer:
     only makes the estimate less exact.
     """
 
-    def __init__(self, ensemble: EnsembleConfig) -> None:
+    def __init__(self) -> None:
         self.call_seconds = self._input_seconds = self._byte_seconds = 0.0
-        self._probe_input = create_probe_input(ensemble)
         self._calibrated_voter_count = 0
 
     def is_calibrated(self, ensemble: ServedEnsemble) -> bool:
@@ -56,25 +58,25 @@ class Scorer:
         """Call this when the model changes. The old rates remain until the next calibration."""
         self._calibrated_voter_count = 0
 
-    async def calibrate_costs(self, ensemble: ServedEnsemble) -> None:
+    async def calibrate_costs(self, ensemble: ServedEnsemble, config: EnsembleConfig) -> None:
         """Measure one call. Until batches show otherwise, each further input is assumed to cost as much."""
-        seconds = math.inf
+        seconds, probe_input = math.inf, create_probe_input(config)
         for _ in range(PROBE_COUNT):
             # A thread's time includes its waits for the GIL, which would make a quick model look slow.
             if seconds <= MAX_INLINE_PROBE_SECONDS:
-                seconds = min(seconds, self._time_probe(ensemble))
+                seconds = min(seconds, self._time_probe(ensemble, probe_input))
             else:
-                seconds = min(seconds, await asyncio.to_thread(self._time_probe, ensemble))
+                seconds = min(seconds, await asyncio.to_thread(self._time_probe, ensemble, probe_input))
         self.call_seconds = seconds + CALL_OVERHEAD_SECONDS
         if not self._calibrated_voter_count:
             self._input_seconds = self.call_seconds / 2
             self._byte_seconds = self._input_seconds / TYPICAL_INPUT_BYTES
         self._calibrated_voter_count = ensemble.voter_count
 
-    def _time_probe(self, ensemble: ServedEnsemble) -> float:
+    def _time_probe(self, ensemble: ServedEnsemble, probe_input: Inputs) -> float:
         start_time = time.perf_counter()
         with contextlib.suppress(Exception):  # `compute_scores` reports a model that raises.
-            ensemble.compute_scores(self._probe_input)
+            ensemble.compute_scores(probe_input)
         return time.perf_counter() - start_time
 
     def estimate_seconds(self, input_count: int, body_bytes: float) -> float:
@@ -92,20 +94,22 @@ class Scorer:
         return self.can_run_inline(input_count, body_bytes, max_seconds)
 
     def compute_scores(
-        self, ensemble: ServedEnsemble, inputs: list[Any], body_bytes: float
-    ) -> list[float] | ExpungeError:
+        self, ensemble: ServedEnsemble, config: EnsembleConfig, inputs: list[Any], body_bytes: float
+    ) -> Array | ExpungeError:
         """Return the scores of the validated `inputs`, or the error with which to answer their requests."""
         start_time = time.perf_counter()
         try:
-            scores: list[float] = ensemble.compute_scores(pack_inputs(inputs)).tolist()
+            feature_count = config.extra_feature_count
+            packed_inputs = pack_texts_with_features(inputs, feature_count) if feature_count else pack_inputs(inputs)
+            scores = np.ascontiguousarray(ensemble.compute_scores(packed_inputs), np.float64)
         except ModelChangedError as error:
             return error
         except Exception as error:
             # A plug-in model may raise anything, and its message may quote an input.
             logger.error("the model raised %s", type(error).__name__)
             return ExpungeError(f"the model raised {type(error).__name__}")
-        if len(scores) != len(inputs):
-            return ExpungeError(f"the model returned {len(scores)} scores for {len(inputs)} inputs")
+        if scores.shape != get_logit_shape(config, len(inputs)):
+            return ExpungeError(f"the model returned {scores.size} scores for {len(inputs)} inputs")
         self._correct_rates(len(inputs), body_bytes, time.perf_counter() - start_time)
         return scores
 

@@ -14,10 +14,12 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from typing import Any
 
-from expunge.config import Config
+import numpy as np
+
 from expunge.control.quorum.lease import Lease
 from expunge.errors import ExpungeError, NoCleanModelError, NotFoundError, UnavailableError
-from expunge.models.ensemble import ServedEnsemble
+from expunge.models.base import Array
+from expunge.models.kernels.decisions import decide_labels
 from expunge.services.clock import read_lease_clock
 from expunge.services.predictor.metrics import PredictorMetrics
 from expunge.services.predictor.refusals import TYPICAL_REQUEST_SECONDS, RefusalPacer
@@ -73,14 +75,15 @@ class LongRequest:
     pinned_version: int
     bytes_per_input: float
     estimated_seconds: float
-    scores: list[float] = field(default_factory=list)
+    # The scores of each chunk so far, and their number of inputs.
+    chunk_scores: list[Array] = field(default_factory=list)
+    scored_count: int = 0
     restart_count: int = 0
 
 
 class ScoringQueue:
     def __init__(
         self,
-        config: Config,
         lease: Lease,
         loader: VersionLoader,
         rounds: RoundRunner,
@@ -98,7 +101,7 @@ class ScoringQueue:
         self._metrics = metrics
         self._refusals = refusals
         self._tasks = tasks
-        self._scorer = Scorer(config.ensemble)
+        self._scorer = Scorer()
         # One thread for each queue. The default executor is left to the loading of versions.
         self._executor = ThreadPoolExecutor(2, "scoring")
         self._uncalibrated_groups: list[RequestGroup] = []
@@ -128,13 +131,13 @@ class ScoringQueue:
             scorer.discard_calibration()
         if not scorer.is_calibrated(ensemble):
             if not self._uncalibrated_groups:
-                self._tasks.create_task(self._calibrate_scorer(ensemble))
+                self._tasks.create_task(self._calibrate_scorer(loaded))
             self._uncalibrated_groups += groups
             return
         inputs, body_bytes = _concatenate_inputs(groups)
         if not self._short_requests and self._can_answer_at_once(groups, len(inputs), body_bytes):
             self._last_short_time = now
-            scores = scorer.compute_scores(ensemble, inputs, body_bytes)
+            scores = scorer.compute_scores(ensemble, served.config, inputs, body_bytes)
             if not _is_shared_failure(groups, scores):
                 self._send_scores(groups, served, scores)
                 return
@@ -176,8 +179,8 @@ class ScoringQueue:
             group.refuse_requests(error)
         return None
 
-    async def _calibrate_scorer(self, ensemble: ServedEnsemble) -> None:
-        await self._scorer.calibrate_costs(ensemble)
+    async def _calibrate_scorer(self, loaded: LoadedEnsemble) -> None:
+        await self._scorer.calibrate_costs(loaded.ensemble, loaded.served.config)
         groups, self._uncalibrated_groups = self._uncalibrated_groups, []
         self.submit_groups(groups, read_lease_clock())
 
@@ -191,10 +194,10 @@ class ScoringQueue:
     def _get_chunk_seconds(self) -> float:
         return max(MIN_CHUNK_SECONDS, CHUNK_CALL_COUNT * self._scorer.call_seconds)
 
-    async def _run_batch(
-        self, ensemble: ServedEnsemble, inputs: list[Any], body_bytes: float
-    ) -> list[float] | ExpungeError:
-        compute_scores = functools.partial(self._scorer.compute_scores, ensemble, inputs, body_bytes)
+    async def _run_batch(self, loaded: LoadedEnsemble, inputs: list[Any], body_bytes: float) -> Array | ExpungeError:
+        compute_scores = functools.partial(
+            self._scorer.compute_scores, loaded.ensemble, loaded.served.config, inputs, body_bytes
+        )
         if not self._scorer.can_run_queued_batch_inline(len(inputs), body_bytes):
             return await asyncio.get_running_loop().run_in_executor(self._executor, compute_scores)
         start_cpu_seconds = time.thread_time()
@@ -260,7 +263,7 @@ class ScoringQueue:
             if (loaded := self._select_version(groups, read_lease_clock())) is None:
                 return True
             pinned_version = self._loader.pin_version()
-            scores = await self._run_batch(loaded.ensemble, inputs, body_bytes)
+            scores = await self._run_batch(loaded, inputs, body_bytes)
             if not self._loader.is_pin_revoked(pinned_version):
                 if is_answered := not _is_shared_failure(groups, scores):
                     self._send_scores(groups, loaded.served, scores)
@@ -321,7 +324,7 @@ class ScoringQueue:
             end_time = read_lease_clock()
             await self._wait_for_renewal()
             is_revoked = self._loader.is_pin_revoked(request.pinned_version)
-            if error is None and not is_revoked and len(request.scores) < len(request.group.inputs):
+            if error is None and not is_revoked and request.scored_count < len(request.group.inputs):
                 self._started_requests.rotate(-1)
                 continue
             self._started_requests.popleft()
@@ -329,7 +332,7 @@ class ScoringQueue:
                 self._start_long_request(request.group, request.estimated_seconds, request.restart_count + 1)
             else:
                 self._count_long_request(request.group, request.estimated_seconds, -1)
-                result = RESTART_LIMIT_ERROR if is_revoked else error or request.scores
+                result = RESTART_LIMIT_ERROR if is_revoked else error or np.concatenate(request.chunk_scores)
                 self._send_scores([request.group], request.loaded.served, result)
                 self._loader.unpin_version(request.pinned_version)
             self._start_long_requests()
@@ -348,7 +351,7 @@ class ScoringQueue:
 
     async def _score_chunk(self, request: LongRequest) -> ExpungeError | None:
         """Append the scores of the next inputs of `request`."""
-        now, start_index = read_lease_clock(), len(request.scores)
+        now, start_index = read_lease_clock(), request.scored_count
         if not self._lease.is_held(now):
             return NO_LEASE_ERROR
         has_short_traffic = now < self._last_short_time + SHORT_TRAFFIC_SECONDS
@@ -356,36 +359,35 @@ class ScoringQueue:
         input_count = math.ceil(seconds / self._scorer.estimate_seconds(1, request.bytes_per_input))
         inputs = request.group.inputs[start_index : start_index + input_count]
         body_bytes = len(inputs) * request.bytes_per_input
-        scores = await self._run_batch(request.loaded.ensemble, inputs, body_bytes)
+        scores = await self._run_batch(request.loaded, inputs, body_bytes)
         if isinstance(scores, ExpungeError):
             return scores
-        request.scores += scores
+        request.chunk_scores.append(scores)
+        request.scored_count += len(scores)
         return None
 
-    def _send_scores(
-        self, groups: list[RequestGroup], served: ServedVersion, scores: list[float] | ExpungeError
-    ) -> None:
+    def _send_scores(self, groups: list[RequestGroup], served: ServedVersion, scores: Array | ExpungeError) -> None:
         if isinstance(scores, ExpungeError):
             for group in groups:
                 group.refuse_requests(scores)
             return
-        threshold = served.threshold
-        has_nan = math.isnan(sum(scores))
-        labels = [1 if score >= threshold else 0 for score in scores]
-        end = 0
+        labels, output_count = np.empty(scores.size, np.int8), len(served.output_names)
+        counters = self._metrics.score_counts.get_counters(served.ensemble_name, served.output_names)
+        has_nan = decide_labels(scores := scores.ravel(), served.thresholds, counters, labels)
+        score_list, label_list, end = scores.tolist(), labels.tolist(), 0
         for group in groups:
-            answered_count, group_start = len(group.requests), end
+            answered_count = len(group.requests)
             for connection, index, input_count, _, encoder in group.requests:
-                start, end = end, end + input_count
+                start, end = end, end + input_count * output_count
                 try:
-                    if has_nan and math.isnan(sum(scores[start:end])):
+                    if has_nan and math.isnan(sum(score_list[start:end])):
                         raise ExpungeError("the model returned NaN for an input")
-                    connection.send_response(index, encoder(served, scores[start:end], labels[start:end]))
+                    connection.send_response(index, encoder(served, score_list[start:end], label_list[start:end]))
                 except ExpungeError as error:
                     connection.send_error(index, error)
                     answered_count -= 1
             self._refusals.answer_count += answered_count
-            self._metrics.count_answers(answered_count, end - group_start, read_lease_clock() - group.arrived_at)
+            self._metrics.count_answers(answered_count, len(group.inputs), read_lease_clock() - group.arrived_at)
 
 
 def _concatenate_inputs(groups: list[RequestGroup]) -> tuple[list[Any], int]:
@@ -400,7 +402,7 @@ def _is_abandoned(group: RequestGroup) -> bool:
     return all(connection.is_closing() for connection, *_ in group.requests)
 
 
-def _is_shared_failure(groups: list[RequestGroup], scores: list[float] | ExpungeError) -> bool:
+def _is_shared_failure(groups: list[RequestGroup], scores: Array | ExpungeError) -> bool:
     return isinstance(scores, ExpungeError) and _count_requests(groups) > 1
 
 

@@ -11,6 +11,8 @@ that names one waits until that ensemble has reached the version that was applie
 from collections.abc import Callable, Mapping
 from typing import NamedTuple
 
+import numpy as np
+
 from expunge.catalog import Catalog, create_default_catalog
 from expunge.config import Config
 from expunge.control.quorum.lease import MAX_INACTIVE_VERSION_COUNT, NO_VERSION, Lease
@@ -174,8 +176,16 @@ class VersionLoader:
             return
         # A leader of the first release commits no threshold.
         threshold = self._default_threshold if version.threshold is None else version.threshold
-        shard_count = definition.specification.ensemble.shard_count
-        served = ServedVersion(version.version, ensemble.voter_count, shard_count, threshold, definition.name)
+        config, thresholds = definition.specification.ensemble, definition.get_thresholds(threshold)
+        served = ServedVersion(
+            version.version,
+            ensemble.voter_count,
+            config.shard_count,
+            np.array(list(thresholds.values()), np.float64),
+            definition.name,
+            config,
+            tuple(thresholds),
+        )
         loads = self._unapplied.setdefault(ensemble_id, {})
         loads[version.version] = LoadedEnsemble(ensemble_id, served, ensemble), catalog
         if ensemble_id == catalog.promoted_id:
