@@ -1,0 +1,173 @@
+"""The encoder's forward and backward passes on a CPU, over a chunk of texts whose activations fit its cache."""
+
+import functools
+from typing import NamedTuple
+
+import numpy as np
+
+from expunge.models.base import Array
+from expunge.models.kernels.lanes import LANE_COUNT
+from expunge.models.transformer.adapters import AdapterLayout
+from expunge.models.transformer.batches import Batch
+from expunge.models.transformer.kernels import SLACK_ROW_COUNT, attention, folding, head, normalization, products
+from expunge.models.transformer.pretrained import MATRICES_PER_LAYER, Dense, PretrainedEncoder, convert_floats
+
+# Part of the model's version: a step's gradient is the sum of its chunks' gradients, in order.
+CHUNK_TOKEN_COUNT = 256
+_CACHE_LINE_SIZE = 64
+_NO_ROWS = np.zeros((0, 0), np.float32)
+
+
+def allocate_array(*shape: int, dtype: type = np.float32) -> Array:
+    """Return zeros that start at a cache line, since a vector that spans two lines costs two accesses."""
+    size = int(np.prod(shape)) * np.dtype(dtype).itemsize
+    memory = np.zeros(size + _CACHE_LINE_SIZE, np.uint8)
+    start = -memory.ctypes.data % _CACHE_LINE_SIZE
+    return memory[start : start + size].view(dtype).reshape(shape)
+
+
+@functools.lru_cache(maxsize=4)
+def _read_strips(encoder: PretrainedEncoder) -> list[Dense]:
+    result = []
+    for matrix, biases in map(encoder.read_dense, range(len(encoder.config.list_matrix_shapes()))):
+        strips = folding.arrange_strips(matrix)
+        result.append(Dense(allocate_array(*strips.shape), biases))
+        result[-1].matrix[:] = strips
+    return result
+
+
+class PackedMatrix(NamedTuple):
+    packed: Array
+    column_terms: Array
+
+
+def _allocate_matrix(depth: int, width: int) -> PackedMatrix:
+    return PackedMatrix(allocate_array(depth * width, dtype=np.int8), allocate_array(3, width))
+
+
+class FoldedEncoder:
+    """The pretrained matrices plus the adapters, in int8. Training folds for each step, serving for each version."""
+
+    def __init__(self, encoder: PretrainedEncoder, layout: AdapterLayout, parameters: Array, trains: bool) -> None:
+        """Call `fold_matrix` for each matrix before use, and after each change of `parameters`."""
+        self._strips, self._layout = _read_strips(encoder), layout
+        *self._adapters, self._head_difference = layout.split_parameters(parameters)
+        shapes = encoder.config.list_matrix_shapes()
+        self.matrices = [_allocate_matrix(depth, width) for depth, width in shapes]
+        self.transposed_matrices = [_allocate_matrix(width, depth) for depth, width in shapes if trains]
+
+    def get_head(self) -> Array:
+        return np.asarray(self._layout.initial_head + self._head_difference)
+
+    def fold_matrix(self, index: int) -> None:
+        signs, adapter, matrix = self._layout.signs[index], self._adapters[index], self.matrices[index]
+        scratch = allocate_array((len(signs) + len(adapter)) * LANE_COUNT)
+        folding.fold_matrix(*self._strips[index], signs, adapter, scratch, *matrix)
+        if self.transposed_matrices:
+            folding.transpose_matrix(matrix.packed, *self.transposed_matrices[index])
+
+
+class _LayerActivations(NamedTuple):
+    """What the backward pass reads."""
+
+    qkv: Array
+    gelu_inputs: Array
+    projections: Array
+    # One entry for each of the two norms.
+    standardized: Array
+    factors: Array
+
+
+class ChunkProcessor:
+    """Owns the buffers for one chunk, so one thread may use it at a time."""
+
+    def __init__(self, encoder: PretrainedEncoder, layout: AdapterLayout, max_token_count: int, trains: bool) -> None:
+        self._encoder, self._layout, config = encoder, layout, encoder.config
+        self._row_count = 0
+        capacity = max(CHUNK_TOKEN_COUNT, max_token_count) + SLACK_ROW_COUNT
+        size, max_width = config.hidden_size, max(3 * config.hidden_size, config.intermediate_size)
+
+        def allocate_layer() -> _LayerActivations:
+            return _LayerActivations(
+                allocate_array(capacity, 3 * size),
+                allocate_array(capacity, config.intermediate_size),
+                allocate_array(MATRICES_PER_LAYER, capacity, layout.rank if trains else 0),
+                allocate_array(2, capacity, size),
+                allocate_array(2, capacity),
+            )
+
+        # Without a backward pass, all layers share their buffers.
+        self._shared = allocate_layer()
+        self._layers = [allocate_layer() if trains else self._shared for _ in range(config.num_hidden_layers)]
+        self._stream, self._outputs = allocate_array(2, capacity, size)
+        self._transposed = allocate_array(config.head_size, attention.BLOCK_WIDTH)
+        self._scores, self._score_gradients = allocate_array(2, capacity, attention.BLOCK_WIDTH)
+        self._quantized = allocate_array(capacity * max_width, dtype=np.uint8), allocate_array(capacity, 2)
+        self._scratch = allocate_array(max_width), *self._quantized
+        self._pooled = allocate_array(capacity, layout.initial_head.shape[1])
+
+    def compute_logits(self, folded: FoldedEncoder, chunk: Batch) -> Array:
+        """Return float32 of shape (text_count, label_count)."""
+        self._row_count = row_count = len(chunk.token_ids)
+        stream, outputs, norms = self._stream, self._outputs, self._encoder.norms
+        epsilon = self._encoder.config.layer_norm_eps
+
+        def apply_matrix(index: int, inputs: Array, target: Array, applies_gelu: bool = False) -> None:
+            signs, projections = self._layout.signs[index], layer.projections[index % MATRICES_PER_LAYER]
+            products.quantize_inputs(inputs, row_count, applies_gelu, signs, projections, *self._scratch)
+            products.multiply_integers(*self._quantized, row_count, *folded.matrices[index], target)
+
+        def apply_norm(norm: Array, index: int) -> None:
+            saved = layer.standardized[index], layer.factors[index]
+            normalization.normalize_rows(outputs, stream, row_count, norm, epsilon, *saved)
+
+        outputs[:row_count] = convert_floats(self._encoder.words[chunk.token_ids])
+        stream[:row_count] = self._encoder.positions[chunk.list_positions()]
+        layer = self._shared
+        apply_norm(norms[0], 0)
+        for layer_index, layer in enumerate(self._layers):
+            index = MATRICES_PER_LAYER * layer_index
+            apply_matrix(index, stream, layer.qkv)
+            attention.compute_attention(layer.qkv, chunk.offsets, self._transposed, self._scores, outputs)
+            apply_matrix(index + 1, outputs, outputs)
+            apply_norm(norms[2 * layer_index + 1], 0)
+            apply_matrix(index + 2, stream, layer.gelu_inputs)
+            apply_matrix(index + 3, layer.gelu_inputs, outputs, applies_gelu=True)
+            apply_norm(norms[2 * layer_index + 2], 1)
+        self._pooled[: len(chunk.features), stream.shape[1] :] = chunk.features
+        weights = folded.get_head()
+        logits = np.empty((len(chunk.features), len(weights)), np.float32)
+        head.evaluate_head(stream, chunk.offsets, weights, self._pooled, logits)
+        return logits
+
+    def compute_gradients(self, folded: FoldedEncoder, chunk: Batch, gradients: Array) -> None:
+        """Write the gradient of the chunk's loss, as if nothing were quantized, in the layout of the parameters."""
+        logits = self.compute_logits(folded, chunk)
+        *adapter_gradients, head_gradients = self._layout.split_parameters(gradients)
+        row_count, stream, outputs, norms = self._row_count, self._stream, self._outputs, self._encoder.norms
+        qkv_gradients, gelu_gradients = self._shared.qkv, self._shared.gelu_inputs
+
+        def reverse_matrix(index: int, source: Array, target: Array, gelu_inputs: Array = _NO_ROWS) -> None:
+            gradient, scales = adapter_gradients[index], folded.matrices[index].column_terms[1]
+            products.quantize_gradients(source, row_count, gelu_inputs, scales, gradient[-1], *self._scratch)
+            products.multiply_transposed(layer.projections[index % MATRICES_PER_LAYER], source, row_count, gradient)
+            if index:  # Nothing trains below the first matrix.
+                products.multiply_integers(*self._quantized, row_count, *folded.transposed_matrices[index], target)
+
+        def reverse_norm(norm: Array, index: int) -> None:
+            saved = layer.standardized[index], layer.factors[index]
+            normalization.differentiate_normalization(outputs, stream, row_count, norm, *saved)
+
+        head_gradients[:] = stream[:row_count] = outputs[:row_count] = 0
+        losses = logits, chunk.targets, chunk.loss_weights
+        head.differentiate_head(chunk.offsets, folded.get_head(), self._pooled, *losses, head_gradients, outputs)
+        for layer_index, layer in reversed(list(enumerate(self._layers))):
+            index = MATRICES_PER_LAYER * layer_index
+            reverse_norm(norms[2 * layer_index + 2], 1)
+            reverse_matrix(index + 3, stream, gelu_gradients)
+            reverse_matrix(index + 2, gelu_gradients, outputs, layer.gelu_inputs)
+            reverse_norm(norms[2 * layer_index + 1], 0)
+            reverse_matrix(index + 1, stream, outputs)
+            scratch = self._transposed, self._scores, self._score_gradients
+            attention.differentiate_attention(layer.qkv, chunk.offsets, outputs, *scratch, qkv_gradients)
+            reverse_matrix(index, qkv_gradients, outputs)

@@ -1,0 +1,138 @@
+import json
+import os
+import platform
+import shutil
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+from expunge.config import EnsembleConfig
+from expunge.errors import InvalidInputError
+from expunge.models.base import Targets, TextsWithFeatures, pack_texts
+from expunge.models.metrics import compute_metrics
+from expunge.models.weights import compute_weights_digest, decode_weights, encode_weights
+from tests.support.tiny_encoders import create_texts, create_transformer
+
+DIGEST_SCRIPT = """
+import sys
+from expunge.models.base import pack_texts
+from expunge.models.weights import compute_weights_digest
+from tests.support.tiny_encoders import create_texts, create_transformer
+
+model, (texts, labels) = create_transformer(sys.argv[1]), create_texts(60)
+state = model.create_state()
+model.train_slice(state, pack_texts(texts), labels)
+logits = model.compute_logits(model.export_weights(state), pack_texts(texts))
+assert "torch" not in sys.modules
+print(compute_weights_digest(state | {"logits": logits}).hex())
+"""
+# If a change alters this after a release, raise the model's `version`: stored checkpoints no longer apply.
+EXPECTED_DIGEST = "992a4c5114f1f217a715cfb5c4ad81d9c0f3d4bbd43c482ee4bb25e8e078d80e"
+
+
+def train_texts(model, texts, labels, state=None):
+    state = state or model.create_state()
+    model.train_slice(state, pack_texts(texts), labels)
+    return state
+
+
+@pytest.mark.parametrize("cpu_name", ["host", "generic"])
+def test_weights_and_scores_do_not_depend_on_cpu(base_directory, cpu_name, tmp_path):
+    environment = dict(os.environ)
+    if cpu_name != "host":
+        if platform.machine() != "x86_64":
+            pytest.skip("the generic target is tested on x86-64")
+        environment |= {"NUMBA_CPU_NAME": cpu_name, "NUMBA_CPU_FEATURES": "", "NUMBA_CACHE_DIR": str(tmp_path)}
+    output = subprocess.check_output([sys.executable, "-c", DIGEST_SCRIPT, base_directory], env=environment, text=True)
+    assert output.strip() == EXPECTED_DIGEST
+
+
+def test_run_resumed_with_other_thread_count_equals_straight_run(base_directory):
+    texts, labels = create_texts(120)
+    model = create_transformer(base_directory, pass_count=2)
+    state = train_texts(model, texts[:50], labels[:50])
+    checkpoint = {name: array.copy() for name, array in decode_weights(encode_weights(state)).items()}
+    train_texts(model, texts[50:], labels[50:], state)
+    train_texts(create_transformer(base_directory, thread_count=3, pass_count=2), texts[50:], labels[50:], checkpoint)
+    assert compute_weights_digest(checkpoint) == compute_weights_digest(state)
+
+
+def test_text_has_one_logit_in_any_batch_and_thread(base_directory):
+    texts, labels = create_texts(140, max_word_count=140)
+    model = create_transformer(base_directory)
+    compute_logits = model.fold_weights(model.export_weights(train_texts(model, texts[:30], labels[:30])))
+    expected = np.concatenate([compute_logits(pack_texts([text])) for text in texts])
+    orders = [np.random.default_rng(seed).permutation(len(texts)) for seed in range(4)]
+    with ThreadPoolExecutor(4) as executor:
+        results = list(executor.map(lambda order: compute_logits(pack_texts([texts[i] for i in order])), orders))
+    assert len(set(expected)) > 100
+    assert all(logits.tobytes() == expected[order].tobytes() for logits, order in zip(results, orders, strict=True))
+    assert compute_logits(pack_texts([])).shape == (0,)
+
+
+def test_mean_of_shards_learns_the_label(base_directory):
+    texts, labels = create_texts(900, max_word_count=12)
+    model = create_transformer(base_directory, step_token_count=128, pass_count=3)
+    shards = [train_texts(model, texts[start:800:2], labels[start:800:2])["parameters"] for start in range(2)]
+    logits = model.compute_logits({"parameters": np.mean(shards, 0)}, pack_texts(texts[800:]))
+    assert compute_metrics(labels[800:], logits).average_precision > 0.99
+
+
+def test_features_beside_text_are_learned_at_any_scale(base_directory):
+    ensemble = EnsembleConfig(label_names=("spam",), extra_feature_count=1)
+    model = create_transformer(base_directory, ensemble=ensemble, step_token_count=64)
+    labels = np.arange(400, dtype=np.int8)[:, np.newaxis] % 2
+    features = np.where(labels, 3e38, 2).astype(np.float32)
+    inputs, state = TextsWithFeatures(pack_texts(["hello"] * 400), features, np.ones(400, bool)), model.create_state()
+    model.train_slice(state, inputs, Targets(labels, np.ones(400, np.float32)))
+    logits = model.compute_logits(model.export_weights(state), inputs)
+    assert logits.shape == (400, 1)
+    assert 0.5 < logits[1, 0] - logits[0, 0] < 50
+
+
+def test_special_token_in_text_is_text_and_long_text_is_cut(base_directory):
+    model = create_transformer(base_directory, max_token_count=16)
+    texts = ["[SEP]", "[ sep ]", "hello " * 14, "hello " * 14 + "free " * 100_000]
+    logits = model.compute_logits(model.export_weights(model.create_state()), pack_texts(texts))
+    assert logits[0] == logits[1] != logits[2] == logits[3]
+
+
+@pytest.mark.parametrize(
+    ("changes", "message"),
+    [
+        ({"model_type": "gpt2"}, "model_type is 'gpt2', not one of bert, distilbert"),
+        ({"hidden_act": "relu"}, "hidden_act is 'relu'"),
+        ({"position_embedding_type": "relative_key"}, "position_embedding_type is 'relative_key'"),
+        ({"hidden_size": 312}, "hidden_size is 312"),
+        ({"num_attention_heads": 8}, "an attention head has 8 dimensions"),
+        ({"num_hidden_layers": "two"}, "num_hidden_layers"),
+        ({"num_hidden_layers": 3}, "no tensor 'encoder.layer.2"),
+        ({"vocab_size": 5}, "no tensor 'embeddings.word_embeddings.weight'"),
+    ],
+)
+def test_unsupported_base_is_refused(base_directory, tmp_path, changes, message):
+    directory = shutil.copytree(base_directory, tmp_path / "base")
+    (directory / "config.json").write_text(json.dumps(json.loads((directory / "config.json").read_text()) | changes))
+    with pytest.raises(InvalidInputError, match=message):
+        create_transformer(directory)
+
+
+@pytest.mark.parametrize("name", ["config.json", "model.safetensors", "tokenizer.json"])
+@pytest.mark.parametrize("size", [None, 0, 100, 20_000])
+def test_missing_or_truncated_file_is_refused(base_directory, tmp_path, name, size):
+    path = shutil.copytree(base_directory, tmp_path / "base") / name
+    path.unlink() if size is None else os.truncate(path, size)
+    with pytest.raises(InvalidInputError, match=name):
+        create_transformer(path.parent)
+
+
+@pytest.mark.parametrize(
+    ("options", "message"),
+    [({"rank": 128}, "must divide"), ({"rank": 8}, "rank"), ({"max_token_count": 400}, "has 302 positions")],
+)
+def test_options_that_do_not_fit_base_are_refused(base_directory, options, message):
+    with pytest.raises(InvalidInputError, match=message):
+        create_transformer(base_directory, **options)
