@@ -4,7 +4,8 @@ import math
 from array import array
 
 from expunge import formats, protocol
-from expunge.config import ClusterConfig, Config, EnsembleConfig, ErasureConfig, NodeConfig
+from expunge.catalog import SlotResources
+from expunge.config import ClusterConfig, Config, EnsembleConfig, ErasureConfig, ModelConfig, NodeConfig
 from expunge.control.leader.polls import answer_poll
 from expunge.control.machine import ControlMachine
 from expunge.recovery.ledger_merge import compute_head
@@ -39,11 +40,15 @@ class ControlDriver:
         trained_shard_count=None,
         node_count=None,
         record_count=100,
+        model=None,
+        resources=None,
         **erasure_options,
     ):
         ensemble, erasure = EnsembleConfig(shard_count=shard_count), ErasureConfig(**erasure_options)
         nodes = tuple(NodeConfig(f"node-{index}") for index in range(node_count or len(NODES)))
-        self.config = Config(ensemble, erasure=erasure, cluster=ClusterConfig(nodes))
+        self.config = Config(ensemble, model or ModelConfig(), erasure=erasure, cluster=ClusterConfig(nodes))
+        # By trainer id, what differs from one thread of a CPU.
+        self.resources = resources or {}
         self.record_count, self.checksum = record_count, None
         self.training_seconds = training_seconds
         self.trainer_ids = [f"trainer-{index}" for index in range(trainer_count)]
@@ -84,7 +89,8 @@ class ControlDriver:
         machine = self.machine
         machine.start_iteration(self.now, self.now + self.clock_offset_seconds)
         for trainer_id in self.trainer_ids:
-            machine.handle_request(protocol.PollJobs(trainer_id, self.node_names.get(trainer_id, "node-0"), []))
+            node_name, resources = self.node_names.get(trainer_id, "node-0"), self.resources.get(trainer_id)
+            machine.handle_request(protocol.PollJobs(trainer_id, node_name, [], resources=resources or SlotResources()))
         if entry:
             self.entries[compute_head(entry)] = entry
             machine.admit_entry(entry, compute_head(entry))

@@ -60,7 +60,7 @@ def test_base_reaches_workers_and_empty_disks_and_returns_from_a_backup(start_cl
         client.promote_ensemble("pretrained")
 
         cluster.signal_processes(signal.SIGSTOP, role="trainer")
-        client.erase(["u0", "u1"]).wait("retrained", WAIT_SECONDS)
+        client.erase(["u0", "u1"], wait="retrained")
         cluster.signal_processes(signal.SIGCONT, role="trainer")
         signed = client.get_receipt(user_id="u0")
         receipt = verify_receipt(render_page(signed).encode(), client.get_receipt_key().public_key_pem.encode())

@@ -3,11 +3,12 @@
 import enum
 import math
 import statistics
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from itertools import chain
 
+from expunge.catalog import SlotResources, get_required_resources
 from expunge.config import NodeConfig
 from expunge.control.nodes.attempt_index import AttemptIndex, list_earlier_attempts
 from expunge.control.nodes.slow_nodes import JobOutcomes, is_overdue
@@ -25,6 +26,8 @@ UNRESPONSIVE_SECONDS = 1
 # A trainer whose job failed is chosen last for this long. One that fails every job is otherwise always free.
 FAILURE_PENALTY_SECONDS = 10
 DURATION_SAMPLE_COUNT = 63
+# Every slot has these.
+_BASIC_RESOURCES = SlotResources()
 
 
 class SlotKind(enum.IntEnum):
@@ -49,6 +52,7 @@ class Trainer:
     id: str
     node_name: str
     contact_time: float
+    resources: SlotResources = _BASIC_RESOURCES
     # A free slot has no key.
     slots: dict[SlotKind, Job] = field(default_factory=dict)
     penalty_end_time: float = -math.inf
@@ -86,6 +90,9 @@ class TrainerPool:
         # The workers' part of `trainers` and of `_free_slot_counts`.
         self._worker_trainer_count = 0
         self._free_worker_slot_counts = dict.fromkeys(SlotKind, 0)
+        # The numbers of all and of the free training slots, by their resources and by whether they are a worker's.
+        self._resource_counts: Counter[tuple[SlotResources, bool]] = Counter()
+        self._free_resource_counts: Counter[tuple[SlotResources, bool]] = Counter()
         # The shards that have an `attempt`, and those that also have a `speculative_attempt`, by that attempt's id.
         self.open_shards: dict[int, Shard] = {}
         self.speculative_shards: dict[int, Shard] = {}
@@ -106,7 +113,9 @@ class TrainerPool:
 
     def record_poll(self, request: PollJobs, now: float) -> None:
         if request.trainer_id not in self.trainers:
-            trainer = self.trainers[request.trainer_id] = Trainer(request.trainer_id, request.node_name, now)
+            trainer = Trainer(request.trainer_id, request.node_name, now, request.resources)
+            self.trainers[trainer.id] = trainer
+            self._resource_counts[trainer.resources, is_worker_name(trainer.node_name)] += 1
             self._node_trainers.setdefault(trainer.node_name, {})[trainer.id] = trainer
             self._contact_timers.set_timer(trainer.id, now + UNRESPONSIVE_SECONDS)
             self._worker_trainer_count += is_worker_name(request.node_name)
@@ -135,6 +144,7 @@ class TrainerPool:
     def remove_trainer(self, trainer: Trainer) -> None:
         """The caller has closed the attempts of the trainer's jobs."""
         del self.trainers[trainer.id]
+        self._resource_counts[trainer.resources, is_worker_name(trainer.node_name)] -= 1
         self._silent_trainers.pop(trainer.id, None)
         del self._node_trainers[trainer.node_name][trainer.id]
         if not self._node_trainers[trainer.node_name]:
@@ -196,6 +206,30 @@ class TrainerPool:
         excluded_count = self._free_worker_slot_counts[slot_kind] if self._are_workers_excluded(kind) else 0
         return self._free_slot_counts[slot_kind] - excluded_count
 
+    def is_restricted(self, kind: JobKind, required: SlotResources) -> bool:
+        """Return whether such a job must go to a slot with the `required` resources. One must exist for that."""
+        needs_resources = kind in ("train", "audit") and required != _BASIC_RESOURCES
+        return needs_resources and self.count_suitable_slots(kind, required) > 0
+
+    def count_suitable_slots(self, kind: JobKind, required: SlotResources, must_be_free: bool = False) -> int:
+        counts = self._free_resource_counts if must_be_free else self._resource_counts
+        return sum(
+            count
+            for (resources, is_worker), count in counts.items()
+            if resources.satisfies(required) and not (is_worker and self._are_workers_excluded(kind))
+        )
+
+    def _get_suitable_trainers(self, job: Job) -> dict[str, dict[str, Trainer]]:
+        """Return the free trainers for `job`, by node name and trainer id."""
+        free_trainers, required = self._get_free_trainers(job.kind), get_required_resources(job.ensemble.specification)
+        if not self.is_restricted(job.kind, required):
+            return free_trainers
+        return {
+            name: suitable
+            for name, by_id in free_trainers.items()
+            if (suitable := {key: item for key, item in by_id.items() if item.resources.satisfies(required)})
+        }
+
     def count_busy_slots(self) -> int:
         return sum(SlotKind.TRAINING in trainer.slots for trainer in self.trainers.values())
 
@@ -226,6 +260,8 @@ class TrainerPool:
             change = 1 if is_free else -1
             self._free_slot_counts[slot_kind] += change
             self._free_worker_slot_counts[slot_kind] += change * is_worker_name(trainer.node_name)
+            if slot_kind is SlotKind.TRAINING:
+                self._free_resource_counts[trainer.resources, is_worker_name(trainer.node_name)] += change
         name = trainer.node_name
         for slot_kind, loads in self._node_loads.items():
             if free_count := len(self._free_trainers[slot_kind].get(name, ())):
@@ -261,12 +297,12 @@ class TrainerPool:
         If all have a penalty, a hash of the attempt id selects one. With a round-robin, each of two retried jobs could
         always get the trainer that fails it.
         """
-        slot_kind, free_trainers = JOB_SLOT_KINDS[job.kind], self._get_free_trainers(job.kind)
+        free_trainers = self._get_suitable_trainers(job)
         node_names = chain([self.get_preferred_node(shard)], self.list_segment_nodes(shard), free_trainers)
         if counts := shard.backoffs[job.kind].node_failure_counts:
             min_count = min(counts[name] for name in free_trainers)
             free_trainers = {name: by_id for name, by_id in free_trainers.items() if counts[name] == min_count}
-        if trainer := self._find_free_trainer((name for name in node_names if name in free_trainers), slot_kind, now):
+        if trainer := self._find_free_trainer(node_names, free_trainers, now):
             return trainer
         trainer_ids = [trainer_id for by_id in free_trainers.values() for trainer_id in by_id]
         return self.trainers[rank_nodes(str(job.attempt_id), trainer_ids)[0]]
@@ -277,14 +313,16 @@ class TrainerPool:
         node_names = [name for name in self.list_segment_nodes(shard) if name != late_node_name]
         if not is_bound_by_reads(shard) or self._node_trainers.keys().isdisjoint(node_names):
             node_names += [name for name in self._free_trainers[SlotKind.TRAINING] if name != late_node_name]
-        return self._find_free_trainer(node_names, SlotKind.TRAINING, now)
+        return self._find_free_trainer(node_names, self._get_suitable_trainers(attempt.job), now)
 
-    def _find_free_trainer(self, node_names: Iterable[str], slot_kind: SlotKind, now: float) -> Trainer | None:
+    def _find_free_trainer(
+        self, node_names: Iterable[str], free_trainers: Mapping[str, dict[str, Trainer]], now: float
+    ) -> Trainer | None:
         """Of the first node that has any without a penalty, return the one with the fewest jobs that still write."""
         for name in node_names:
             if now < self._node_penalty_end_times.get(name, now):
                 continue
-            trainers = self._free_trainers[slot_kind].get(name, {}).values()
+            trainers = free_trainers.get(name, {}).values()
             if candidates := [trainer for trainer in trainers if now >= trainer.penalty_end_time]:
                 return min(candidates, key=lambda trainer: len(trainer.ending_jobs))
         return None

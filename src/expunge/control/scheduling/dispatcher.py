@@ -12,6 +12,7 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
+from expunge.catalog import SlotResources, get_ensemble_id, get_required_resources
 from expunge.config import Config
 from expunge.control import scheduler
 from expunge.control.erasure.tracker import ErasureTracker
@@ -22,6 +23,7 @@ from expunge.control.scheduling.erasure_load import ErasureLoad
 from expunge.control.scheduling.fair_queue import FairQueue
 from expunge.control.scheduling.fences import FencePolicy
 from expunge.control.scheduling.job_classes import ELIGIBLE_CLASSES, JOB_CLASSES, ClusterConditions, JobClass
+from expunge.control.scheduling.resource_waits import ResourceWaits
 from expunge.control.scheduling.waiting_shards import create_arrival_priority
 from expunge.control.shards import ShardTransitions
 from expunge.control.state.entities import Attempt, Erasure, Shard
@@ -83,6 +85,7 @@ class Dispatcher:
         )
         self._reconcile_time = -math.inf
         self._load.wave_shards.clear()
+        self._resource_waits = ResourceWaits(self._trainers)
         self._transitions.changed_shards.update(dict.fromkeys(self._shards))
         for queue in self._queues.values():
             queue.clear_jobs()
@@ -115,6 +118,8 @@ class Dispatcher:
             self._queue_shard(shard)
         self._fence_erasures(admitted_erasures, is_reconciliation_due)
         self._examine_changed_shards()
+        for shard in self._resource_waits.release_shards():
+            self._queue_shard(shard)
         for queue in self._queues.values():
             self._release_jobs()
             queue.start_jobs()
@@ -189,7 +194,10 @@ class Dispatcher:
                     self._transitions.close_attempt(shard)
 
     def _count_waiting_shards(self, job_class: JobClass) -> int:
-        return len(self.class_queues[job_class].flows[job_class].waiting)
+        return len(self.class_queues[job_class].flows[job_class].waiting) + self._resource_waits.count_shards(job_class)
+
+    def _get_required_resources(self, shard: Shard) -> SlotResources:
+        return get_required_resources(self._shards.ensembles[get_ensemble_id(shard.record.index)].specification)
 
     def _estimate_remaining_seconds(self) -> float:
         """Return the expected time until every pending erasure is retrained, taking one of their shards as typical."""
@@ -197,7 +205,8 @@ class Dispatcher:
         if shard is None or not self._trainers.trainers:
             return math.inf
         job_count = sum(map(self._count_waiting_shards, (job_classes.RETRAIN, job_classes.PROMOTION)))
-        return (1 + job_count / len(self._trainers.trainers)) * self._trainers.estimate_job_seconds(shard)
+        slot_count = self._trainers.count_suitable_slots("train", self._get_required_resources(shard))
+        return (1 + job_count / max(1, slot_count)) * self._trainers.estimate_job_seconds(shard)
 
     # Shards
 
@@ -296,6 +305,8 @@ class Dispatcher:
         conditions = self.conditions
         if shard.attempt is not None or job_class.compute_start_time(shard, conditions) > conditions.now:
             self._queue_shard(shard)
+            return None
+        if self._resource_waits.hold_shard(shard, job_class, self._get_required_resources(shard)):
             return None
         if job_class is job_classes.CHECKPOINT_RESTORE:
             self._transitions.request_checkpoints(shard)

@@ -1,0 +1,92 @@
+"""`expunge.torch`."""
+
+import numpy as np
+import pytest
+
+from expunge.config import EnsembleConfig, ModelConfig, TrainingSpecification
+from expunge.errors import InvalidInputError
+from expunge.models.base import UNKNOWN_LABEL, Targets
+from expunge.models.conformance import CHECKS, create_slices, train_slices
+from expunge.models.registry import load_model
+from expunge.models.weights import compute_weights_digest, decode_weights
+from expunge.training.training_state import LocalTrainingState
+
+torch = pytest.importorskip("torch")
+
+
+def create_specification(class_name="DropoutModel", label_names=(), seed=0, device="cpu", **options):
+    ensemble = EnsembleConfig(feature_count=8, label_names=label_names, aggregation="mean_weights", seed=seed)
+    return TrainingSpecification(
+        ensemble, ModelConfig(f"tests.support.torch_plug_ins:{class_name}", options, device=device)
+    )
+
+
+@pytest.mark.filterwarnings("error::UserWarning")
+@pytest.mark.parametrize(
+    "specification",
+    [
+        create_specification(),
+        create_specification("InPlaceFoldModel", ("spam", "scam")),
+        create_specification(optimizer="NAdam"),
+    ],
+)
+def test_module_with_dropout_and_buffers_conforms(specification):
+    for name in CHECKS.keys() - {"separate_process"}:  # The example's test has that one.
+        CHECKS[name](specification)
+
+
+def test_model_learns_and_its_seed_matters():
+    digests = set()
+    for seed in range(2):
+        specification = create_specification(seed=seed)
+        model, slices = load_model(specification), create_slices(specification)
+        weights = model.export_weights(train_slices(model, slices))
+        inputs, labels = create_slices(specification, seed=1)[-1]
+        assert np.mean((model.compute_logits(weights, inputs) > 0) == labels) > 0.8
+        digests.add(compute_weights_digest(weights))
+    assert len(digests) == 2
+
+
+def test_only_what_trains_is_checkpointed():
+    specification = create_specification()
+    model = load_model(specification)
+    state = train_slices(model, create_slices(specification))
+    assert sorted(model.export_weights(state)) == ["3.mean", "4.bias", "4.weight"]
+    assert state["module/3.count"] == state["step_count"] == 4 + 1 + 2 + 8
+    assert not any(name.startswith("module/0.") for name in state)
+
+
+def test_job_resumes_from_checkpoints_although_the_first_slice_adds_the_optimizer_state():
+    specification = create_specification()
+    model, slices, checkpoints = load_model(specification), create_slices(specification), []
+    straight, resumed = (LocalTrainingState(specification, model) for _ in range(2))
+    straight.start_checkpoints()
+    for records in slices:
+        straight.train_records(*records)
+        checkpoint = straight.encode_checkpoint(100, 0)
+        checkpoints.append((b"".join(checkpoint.parts), checkpoint.is_full))
+    for checkpoint in checkpoints[:-1]:
+        resumed.apply_checkpoint(*checkpoint)
+    resumed.train_records(*slices[-1])
+    assert resumed.compute_weights_digest() == straight.compute_weights_digest()
+    assert "optimizer/0/exp_avg" in decode_weights(checkpoints[0][0])
+
+
+def test_unknown_label_teaches_nothing():
+    specification = create_specification(label_names=("spam", "scam"), optimizer="SGD")
+    model = load_model(specification)
+    inputs, targets = create_slices(specification)[0]
+    labels = np.stack([targets.labels[:, 0], np.full(len(targets), UNKNOWN_LABEL, np.int8)], axis=1)
+    initial = model.export_weights(model.create_state())
+    trained = model.export_weights(train_slices(model, [(inputs, Targets(labels, targets.record_weights))]))
+    assert (trained["4.weight"] != initial["4.weight"]).any(axis=1).tolist() == [True, False]
+
+
+def test_wrong_shape_and_missing_gpu_have_clear_errors():
+    specification = create_specification("WrongShapeModel")
+    with pytest.raises(InvalidInputError, match=r"logits of shape \(40, 1\), not \(40, 2\)"):
+        train_slices(load_model(specification), create_slices(specification))
+    if not torch.cuda.is_available():
+        with pytest.raises(InvalidInputError, match="finds no GPU"):
+            load_model(create_specification(device="cuda"))
+    assert load_model(create_specification(device="cuda"), "serving").create_state()

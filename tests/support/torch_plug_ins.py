@@ -1,0 +1,57 @@
+"""Small PyTorch plug-ins with what the adapter must own: dropout, buffers, frozen parts and an optimizer's state."""
+
+import random
+
+import torch
+from torch import nn
+
+from expunge.torch import TorchModel
+
+
+class DropoutModel(TorchModel):
+    version = "1"
+    batch_size = 40
+    max_gradient_norm = 1.0
+
+    def create_module(self):
+        frozen = nn.Linear(8, 256).requires_grad_(False)
+        return nn.Sequential(frozen, nn.Tanh(), nn.Dropout(0.3), RunningMean(256), nn.Linear(256, self.output_count))
+
+    def prepare_inputs(self, batch):
+        noise = 0 if batch.labels is None else 0.01 * random.random()
+        return batch.features + noise
+
+    def create_optimizer(self, module):
+        return getattr(torch.optim, self.options.get("optimizer", "AdamW"))(module[-1].parameters(), 0.02)
+
+    def get_learning_rate_factor(self, step_index):
+        return 1 / (1 + step_index / 10)
+
+
+class RunningMean(nn.Module):
+    def __init__(self, width):
+        super().__init__()
+        self.register_buffer("mean", torch.zeros(width))
+        self.register_buffer("count", torch.tensor(0))
+
+    def forward(self, values):
+        if self.training:
+            self.count += 1
+            self.mean = self.mean + (values.detach().mean(0) - self.mean) / self.count
+        return values - self.mean
+
+
+class InPlaceFoldModel(DropoutModel):
+    """Its fold changes a frozen parameter in place, as a merge of adapters does."""
+
+    def fold_module(self, module):
+        module[0].weight.data.neg_()
+        module[0].bias.data.neg_()
+        module[3].mean.neg_()
+        module[4].weight.data.neg_()
+        return module
+
+
+class WrongShapeModel(DropoutModel):
+    def create_module(self):
+        return nn.Sequential(nn.Linear(8, 2))
