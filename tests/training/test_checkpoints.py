@@ -67,6 +67,27 @@ def test_incremental_model_skips_the_gaps_and_marks_every_row_that_it_writes(mod
     assert compute_weights_digest(restored) == compute_weights_digest(state) == compute_weights_digest(expected_state)
 
 
+def test_rows_that_are_all_marked_are_compared_with_the_previous_checkpoint() -> None:
+    state = {"dense": np.zeros(3), "rows": np.zeros(4096, np.int32), "narrow": np.zeros(4096, np.uint8)}
+    restored, changed_rows, generator = copy_state(state), np.zeros(64, np.uint64), np.random.default_rng(0)
+    encoder, sizes = DeltaEncoder(state, ("rows", "narrow"), changed_rows), []
+    # None stands for a slice that marks only the row that it writes.
+    for changed_count in [1000, 1001, 0, 4096, None, 1, 1, *[500] * 9]:
+        rows = generator.choice(4096, changed_count, replace=False) if changed_count is not None else [0]
+        for array in (state["rows"], state["narrow"]):
+            array[rows] += 1
+        state["dense"] += 1
+        changed_rows[: 1 if changed_count is None else 64] = 1 if changed_count is None else 2**64 - 1
+        if (delta := encoder.encode_smaller_delta(state)) is None:
+            restored = copy_state(state)
+        else:
+            apply_delta(restored, delta)
+        sizes.append(delta and len(delta))
+        assert compute_weights_digest(restored) == compute_weights_digest(state)
+    assert [position for position, size in enumerate(sizes) if size is None] == [0, 5, 14]
+    assert sizes[1] < state["rows"].nbytes / 2
+
+
 def test_full_checkpoint_bounds_a_load_and_its_loss_falls_back_to_earlier_deltas(monkeypatch) -> None:
     monkeypatch.setattr(checkpoint_packs, "MIN_BLOCK_BYTES", 0)
     records = [create_record(f"u{slice_offset}", slice_offset) for slice_offset in range(60)]

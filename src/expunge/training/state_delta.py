@@ -5,7 +5,8 @@ array in the order of their names. A section holds the size of a row in bytes, t
 bitmap words, the positions, and the values of the rows. The positions are a bitmap of all rows or, if there are no
 bitmap words, the indexes (uint32) of the changed ones. Positions and values are each padded to a whole word.
 
-The rows of an incremental model's sparse arrays are those that it marks. Any other array is compared with a copy, by
+The rows of an incremental model's sparse arrays are those that it marks. If it marks all of them, as it may when
+marking costs too much, they are compared with a copy in rows of 4 bytes. Any other array is compared with a copy, by
 bits, in rows of 8, 4 or 1 bytes.
 """
 
@@ -19,7 +20,7 @@ from numba.cpython.unsafe.numbers import trailing_zeros
 from expunge.errors import InvariantError
 from expunge.models.base import State
 from expunge.models.kernels.compiler import track_kernel_sources
-from expunge.models.kernels.intrinsics import count_set_bits
+from expunge.models.kernels.intrinsics import FOLD_SIZE, copy_changed_words, count_set_bits
 from expunge.training.objects import Data
 
 # No safetensors file starts with these bytes, because they would be the size of its header.
@@ -27,6 +28,8 @@ DELTA_MAGIC = b"EXPDELTA"
 _HEADER_WORDS = 2
 _SECTION_HEADER_WORDS = 3
 _ALL_ROWS = 2**64 - 1
+# A delta of a state with all rows marked has about a third of its size. This bounds how many of them one load reads.
+_MAX_COMPARED_DELTA_COUNT = 8
 _WORD_TYPES = (types.uint8, types.uint32, types.uint64)
 
 
@@ -134,6 +137,29 @@ def _write_section(words: np.ndarray, row_words: int, masks: np.ndarray, output:
 
 
 @numba.njit(  # type: ignore[untyped-decorator]
+    (_create_readonly_type(types.uint32), types.uint32[::1], uint64[::1], int64), cache=True
+)
+@track_kernel_sources
+def _write_compared_section(words: np.ndarray, base: np.ndarray, output: np.ndarray, position: int) -> int:
+    """Like `find_changes` and `_write_section` in one pass, for many changes in a multiple of 64 words."""
+    masks_position = position + _SECTION_HEADER_WORDS
+    values_position, count = masks_position + len(words) // 64, 0
+    values_address = int64(output.ctypes.data) + 8 * values_position
+    for block in range(len(words) // 64):
+        mask = uint64(0)
+        for bit in range(0, 64, FOLD_SIZE // 4):
+            offset = 4 * (64 * block + bit)
+            addresses = int64(words.ctypes.data) + offset, int64(base.ctypes.data) + offset
+            lane_mask = copy_changed_words(*addresses, values_address + 4 * count)
+            mask |= lane_mask << uint64(bit)
+            count += count_set_bits(lane_mask)
+        output[uint64(masks_position + block)] = mask
+    output[position], output[position + 1], output[position + 2] = 4, count, len(words) // 64 if count else 0
+    output[values_position:].view(np.uint32)[count] = 0
+    return values_position + (count + 1) // 2 if count else masks_position
+
+
+@numba.njit(  # type: ignore[untyped-decorator]
     [(word[::1], _create_readonly_type(int64), int64) for word in _WORD_TYPES], cache=True
 )
 def _apply_section(words: np.ndarray, delta: np.ndarray, position: int) -> int:
@@ -212,6 +238,9 @@ class DeltaEncoder:
         self.state_bytes = sum(array.nbytes for array in state.values())
         self._layout = _describe_layout(state)
         self._base_words = {name: get_words(array).copy() for name, array in state.items() if name not in sparse_names}
+        # Copies of the sparse arrays by the index of their section, and the number of deltas that may still use them.
+        self._sparse_copies: dict[int, np.ndarray] = {}
+        self._remaining_comparison_count = 0
         self._fixed_sections = None if changed_rows is None else self._create_sections(state)
         # A bitmap has at most one bit for each byte. The system allocates only the pages that a delta touches.
         word_count = sum(_SECTION_HEADER_WORDS + 2 + array.nbytes // 8 + array.nbytes // 64 for array in state.values())
@@ -222,19 +251,33 @@ class DeltaEncoder:
     def has_same_layout(self, state: State) -> bool:
         return self._fixed_sections is not None or _describe_layout(state) == self._layout
 
-    def skip_if_all_changed(self, state: State) -> bool:
-        """If the model has marked every row, advance to `state` without a delta, and return True."""
-        if self.changed_rows is None or self.changed_rows.min() != _ALL_ROWS:
-            return False
+    def encode_smaller_delta(self, state: State) -> Data | None:
+        """Like `encode_delta`. If the model has marked every row, this may instead advance and return None."""
+        if self.changed_rows is None or self._fixed_sections is None or self.changed_rows.min() != _ALL_ROWS:
+            return self.encode_delta(state)
+        if self._remaining_comparison_count:
+            self._remaining_comparison_count -= 1
+            return self._write_sections(self._fixed_sections, self._sparse_copies)
         self.changed_rows.fill(0)
-        for name, base_words in self._base_words.items():
-            base_words[:] = get_words(state[name])
-        return True
+        for index, (words, _, _, base_words) in enumerate(self._fixed_sections):
+            if base_words is not None:
+                base_words[:] = words
+            elif words.nbytes % (4 * 64) == 0:
+                self._sparse_copies.setdefault(index, np.empty(words.nbytes // 4, np.uint32))[:] = words.view(np.uint32)
+                self._remaining_comparison_count = _MAX_COMPARED_DELTA_COUNT
+        return None
 
     def encode_delta(self, state: State) -> Data:
         """`state` must have the same layout. The result is valid until the next call."""
+        self._remaining_comparison_count = 0
+        return self._write_sections(self._fixed_sections or self._create_sections(state), {})
+
+    def _write_sections(self, sections: list[_Section], sparse_copies: dict[int, np.ndarray]) -> Data:
         position = _HEADER_WORDS
-        for words, row_words, masks, base_words in self._fixed_sections or self._create_sections(state):
+        for index, (words, row_words, masks, base_words) in enumerate(sections):
+            if index in sparse_copies:
+                position = _write_compared_section(words.view(np.uint32), sparse_copies[index], self._output, position)
+                continue
             if base_words is not None:
                 find_changes(words, base_words, masks)
             position = _write_section(words, row_words, masks, self._output, position)

@@ -118,8 +118,8 @@ class LocalTrainingState:
         arrays, encoder = self._get_arrays(), self._encoder
         if not encoder.has_same_layout(arrays):
             self.start_checkpoints()
-        elif not encoder.skip_if_all_changed(arrays):
-            delta, full_bytes = encoder.encode_delta(arrays), encoder.state_bytes
+        elif (delta := encoder.encode_smaller_delta(arrays)) is not None:
+            full_bytes = encoder.state_bytes
             if len(delta) < full_bytes and earlier_delta_bytes + len(delta) <= max_size_ratio * full_bytes:
                 return EncodedCheckpoint([delta], is_full=False)
         return EncodedCheckpoint(list_encoded_parts(arrays), is_full=True)

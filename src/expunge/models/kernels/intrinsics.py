@@ -181,26 +181,52 @@ def find_number_bytes(builder, address):
     return _convert_to_mask(builder, builder.or_(_match_range(builder, chunk, "0", 10), is_dollar))
 
 
-def _has_byte_compression():
+def _has_compression():
     """Both variants of an intrinsic give the same result. Numba's cache is specific to the CPU's features."""
     return "+avx512vbmi2" in cpu_target.target_context.codegen().magic_tuple()[2].split(",")
 
 
-def _compress_bytes(builder, chunk, mask):
-    conditions = builder.bitcast(mask, ir.VectorType(ir.IntType(1), FOLD_SIZE))
-    return call_function(builder, "llvm.x86.avx512.mask.compress.v64i8", _FOLD_CHUNK, chunk, chunk, conditions)
+def _compress_vector(builder, vector, mask):
+    conditions = builder.bitcast(mask, ir.VectorType(ir.IntType(1), vector.type.count))
+    name = f"llvm.x86.avx512.mask.compress.v{vector.type.count}{vector.type.element}"
+    return call_function(builder, name, vector.type, vector, vector, conditions)
+
+
+def _compress_in_steps(builder, source_address, mask, target_address, vector_type):
+    """This has no branch: each element is stored, and the next one overwrites it unless it is selected."""
+    size = vector_type.element.width // 8
+    for lane in range(vector_type.count):
+        store_value(builder, target_address, load_value(builder, source_address, vector_type.element, lane * size))
+        bit = builder.and_(builder.lshr(mask, mask.type(lane)), mask.type(1))
+        target_address = builder.add(target_address, builder.mul(bit, bit.type(size)))
 
 
 @define_intrinsic(types.none(int64, uint64, int64))
 def compress_chunk(builder, source_address, mask, target_address):
     """Copy those of FOLD_SIZE bytes that `mask` selects. The rest of FOLD_SIZE bytes at the target may change too."""
-    if _has_byte_compression():
+    if _has_compression():
         chunk = load_value(builder, source_address, _FOLD_CHUNK)
-        store_value(builder, target_address, _compress_bytes(builder, chunk, mask))
-        return
-    for offset in range(FOLD_SIZE):
-        store_value(builder, target_address, load_value(builder, source_address, _BYTE, offset))
-        target_address = builder.add(target_address, builder.and_(builder.lshr(mask, mask.type(offset)), mask.type(1)))
+        store_value(builder, target_address, _compress_vector(builder, chunk, mask))
+    else:
+        _compress_in_steps(builder, source_address, mask, target_address, _FOLD_CHUNK)
+
+
+@define_intrinsic(uint64(int64, int64, int64))
+def copy_changed_words(builder, words_address, base_address, target_address):
+    """Compare FOLD_SIZE bytes with the base as 32-bit words, update the base, and return the bit mask of the changes.
+
+    Copy the changed words to the target. The rest of FOLD_SIZE bytes there may change too.
+    """
+    vector_type = ir.VectorType(ir.IntType(32), FOLD_SIZE // 4)
+    words = load_value(builder, words_address, vector_type)
+    is_changed = builder.icmp_unsigned("!=", words, load_value(builder, base_address, vector_type))
+    store_value(builder, base_address, words)
+    mask = builder.zext(builder.bitcast(is_changed, ir.IntType(vector_type.count)), ir.IntType(64))
+    if _has_compression():
+        store_value(builder, target_address, _compress_vector(builder, words, is_changed))
+    else:
+        _compress_in_steps(builder, words_address, mask, target_address, vector_type)
+    return mask
 
 
 @define_intrinsic(types.none(int64, uint64, uint32))
@@ -216,8 +242,8 @@ def store_bit_positions(builder, address, mask, first_position):
         offsets = builder.add(builder.shuffle_vector(first, first, vector_type(None)), vector_type(offset))
         store_value(builder, target_address, builder.add(builder.zext(indexes, vector_type), offsets))
 
-    if _has_byte_compression():
-        indexes = _compress_bytes(builder, _FOLD_CHUNK(list(range(FOLD_SIZE))), mask)
+    if _has_compression():
+        indexes = _compress_vector(builder, _FOLD_CHUNK(list(range(FOLD_SIZE))), mask)
         halves = [shuffle_vectors(builder, indexes, indexes, range(start, start + 32)) for start in (0, 32)]
         store_positions(address, halves[0], 0)
         with builder.if_then(builder.icmp_unsigned(">", builder.ctpop(mask), mask.type(32)), likely=False):
