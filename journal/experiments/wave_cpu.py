@@ -99,8 +99,12 @@ with (
     description = cluster.read_description()
     endpoints = Endpoints(description.gateway_urls, description.token)
     print(import_tables(endpoints, synthetic.iterate_chunks(), 600), flush=True)
-    entries = [entry for entry in description.processes if entry.role in ("trainer", "store")]
-    processes = [(entry.role, psutil.Process(entry.pid)) for entry in entries]
+    processes = [
+        (role, process)
+        for process in (psutil.Process(entry.pid) for entry in description.processes)
+        for role in ("trainer", "store", "reducer")
+        if f"/{role}" in " ".join(process.cmdline()).rpartition("node-")[2]
+    ]
     uvloop.run(run_waves())
     with endpoints.create_client() as client:
         assert all(client.audit_shard(index).is_match for index in range(arguments.shards))
