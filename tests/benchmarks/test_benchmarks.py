@@ -113,3 +113,10 @@ def test_kernels_retrain_offline() -> None:
     exit_status, result = run_benchmark("peers/retraining.py", "--learners", "kernels", "--repeats", "1")
     assert exit_status == 0
     assert result["learners"]["kernels"]["auc"] > 0.6
+
+
+def test_steady_erasures_are_purged_without_a_violation() -> None:
+    exit_status, result = run_benchmark("steady_erasures.py", "--seconds=3", "--erasure-rate=30", "--shard-skew=1")
+    assert (exit_status, result["violations"]) == (0, [])
+    assert result["erasures"]["purged"]["count"] == 90
+    assert 0.75 <= result["lowest_share_voting"] <= result["mean_share_voting"] <= 1

@@ -7,7 +7,9 @@ proceeds, and its reply is an error unless no such record exists. `id_scan.py` s
 import asyncio
 import contextlib
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from functools import partial
+from typing import TypeVar
 
 import pyarrow as pa
 
@@ -20,6 +22,8 @@ from expunge.services.gateway.id_scan import IdScan
 from expunge.services.gateway.shards import ShardService
 from expunge.services.gateway.user_matches import UserReader, hash_users
 from expunge.training.shard_records import ShardReader
+
+Result = TypeVar("Result")
 
 SEARCH_TIMEOUT_SECONDS = 5
 # Added in proportion to a list's length.
@@ -39,6 +43,8 @@ class DamagedIdSearch:
 
     async def needs_search(self, user_ids: Sequence[str]) -> bool:
         """Return False if `find_damaged_ids` would find nothing. This reads no record, and waits for no scan."""
+        if not user_ids:
+            return False
         with contextlib.suppress(ExpungeError, TimeoutError):
             async with asyncio.timeout(MIN_SEARCH_SECONDS):
                 if self.scan.has_unchecked_ids:
@@ -73,10 +79,13 @@ class DamagedIdSearch:
         """Return the phone numbers among `user_ids` with the other sign, if the cluster may have that sign."""
         if not self.scan.tracks_signs:
             return []
-        is_short = len(user_ids) <= MAX_INLINE_IDS
-        toggled_ids = _toggle_signs(user_ids) if is_short else await asyncio.to_thread(_toggle_signs, user_ids)
-        signs = (await self.scan.read_signs()).signs if toggled_ids else frozenset()
-        return [text for text in toggled_ids if ("+" if text[0] == "+" else "") in signs]
+
+        async def process_ids(function: Callable[[], Result]) -> Result:
+            return function() if len(user_ids) <= MAX_INLINE_IDS else await asyncio.to_thread(function)
+
+        if not await process_ids(lambda: any(map(toggle_sign, user_ids))):
+            return []
+        return await process_ids(partial(_toggle_signs, user_ids, (await self.scan.read_signs()).signs))
 
     async def _count_unchecked_records(self, user_ids: Sequence[str]) -> Counter[str]:
         """Count by spelling the records of `user_ids` that an earlier release stored under a damaged id."""
@@ -99,6 +108,9 @@ class DamagedIdSearch:
         return Counter(dict(items))
 
 
-def _toggle_signs(user_ids: Sequence[str]) -> list[str]:
-    """A list that has both spellings of a number covers both."""
-    return list(set(filter(None, map(toggle_sign, user_ids))).difference(user_ids))
+def _toggle_signs(user_ids: Sequence[str], stored_signs: frozenset[str]) -> list[str]:
+    """Return the other spellings with one of `stored_signs`. A list with both spellings of a number covers both."""
+    if "+" not in stored_signs and "+" not in "".join(user_ids):
+        return []
+    toggled_ids = set(filter(None, map(toggle_sign, user_ids))).difference(user_ids)
+    return [text for text in toggled_ids if ("+" if text[0] == "+" else "") in stored_signs]

@@ -1,5 +1,6 @@
 """Turns the ids of erasure requests into tombstones. No id goes further than this module."""
 
+import contextlib
 import time
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -11,13 +12,13 @@ from blake3 import blake3
 from expunge.api import MAX_ERASURE_IDS, ErasureBody
 from expunge.catalog import DEFAULT_ENSEMBLE_ID, EnsembleDefinition
 from expunge.config import EnsembleConfig, IdType
-from expunge.data.records.id_columns import find_rounded_ids
+from expunge.data.records.id_columns import MIN_VECTORIZED_ROW_COUNT, find_rounded_ids, normalize_id_column
 from expunge.data.records.ids import normalize_id
 from expunge.data.records.placement import compute_shard_indexes
 from expunge.data.records.rounded_ids import ROUNDED_COLUMN_REASON, ROUNDED_INTEGER_REASON, find_rounded_integers
 from expunge.data.tombstones.index import compute_tombstones
 from expunge.data.tombstones.keys import derive_key
-from expunge.errors import InvalidInputError
+from expunge.errors import InvalidInputError, InvariantError
 from expunge.formats import ERASURE_ID_BYTES, TOMBSTONE_BYTES
 from expunge.protocol import ErasureRequest
 
@@ -27,7 +28,7 @@ MAX_REQUEST_TIME_LEAD_SECONDS = 86400
 
 @dataclass(frozen=True, slots=True)
 class ErasureTargets:
-    """Canonical ids. A record id of None stands for the whole user."""
+    """Canonical ids. A record id of None stands for the whole user, and those come first."""
 
     user_ids: list[str]
     record_ids: list[str | None]
@@ -37,8 +38,7 @@ class ErasureTargets:
 
     def list_searched_ids(self) -> list[str]:
         """Return the whole users, whose damaged spellings must have no records."""
-        keys = () if self.is_verbatim else zip(self.user_ids, self.record_ids, strict=True)
-        return [user_id for user_id, record_id in keys if record_id is None]
+        return [] if self.is_verbatim else self.user_ids[: self.record_ids.count(None)]
 
 
 def normalize_targets(body: ErasureBody, ensemble: EnsembleConfig, received_time: float) -> ErasureTargets:
@@ -69,12 +69,26 @@ def normalize_user_ids(
 
 def list_canonical_ids(values: Sequence[str | int], ensemble: EnsembleConfig, is_verbatim: bool) -> list[str | None]:
     """Return the canonical spelling of each user id in `values`, or None if an erasure of it alone is refused."""
-    ids: list[str | None] = []
-    for value in values:
-        try:
-            ids += normalize_user_ids([value], ensemble, "", is_verbatim)
-        except InvalidInputError:
-            ids.append(None)
+    ids = _normalize_ids(values, ensemble.user_id_type, is_verbatim, None if is_verbatim else ensemble.user_id_pattern)
+    if is_verbatim or int not in set(map(type, values)):
+        return ids
+    return [None if find_rounded_integers([value]) else text for value, text in zip(values, ids, strict=True)]
+
+
+def _normalize_ids(
+    values: Sequence[str | int], id_type: IdType, is_verbatim: bool, pattern: str | None
+) -> list[str | None]:
+    """Apply `normalize_id` to each of `values`. The result for a refused one is None."""
+    if len(values) >= MIN_VECTORIZED_ROW_COUNT:
+        with contextlib.suppress(ValueError):  # An id is no valid Unicode.
+            texts: list[str | None] = list(map(str, values))
+            column = pa.array(texts, pa.large_string())
+            canonical_column, _ = normalize_id_column(column, id_type, is_verbatim=is_verbatim, pattern=pattern)
+            return texts if canonical_column is column else list(canonical_column.to_pylist())
+    ids: list[str | None] = [None] * len(values)
+    for index, value in enumerate(values):
+        with contextlib.suppress(InvalidInputError):
+            ids[index] = normalize_id(value, id_type, is_verbatim=is_verbatim, pattern=pattern)
     return ids
 
 
@@ -82,13 +96,15 @@ def normalize_json_ids(
     values: Sequence[str | int], id_type: IdType, path_format: str, is_verbatim: bool, pattern: str | None = None
 ) -> list[str]:
     """Return the canonical `values`. An error names the refused one as `path_format` with its index."""
-    ids: list[str] = []
-    try:
-        for value in values:
-            ids.append(normalize_id(value, id_type, is_verbatim=is_verbatim, pattern=pattern))
-    except InvalidInputError as error:
-        raise InvalidInputError(f"{path_format.format(len(ids))}: {error}") from None
-    if not is_verbatim and (indexes := find_rounded_integers(values)):
+    canonical_ids = _normalize_ids(values, id_type, is_verbatim, pattern)
+    if len(ids := list(filter(None, canonical_ids))) < len(values):
+        index = canonical_ids.index(None)
+        try:
+            normalize_id(values[index], id_type, is_verbatim=is_verbatim, pattern=pattern)
+        except InvalidInputError as error:
+            raise InvalidInputError(f"{path_format.format(index)}: {error}") from None
+        raise InvariantError(f"{path_format.format(index)} is refused in a column, and accepted alone")
+    if not is_verbatim and int in set(map(type, values)) and (indexes := find_rounded_integers(values)):
         raise InvalidInputError(f"{path_format.format(indexes[0])}: {ROUNDED_INTEGER_REASON}")
     if not is_verbatim and len(ids) > 1 and (indexes := find_rounded_ids(pa.array(ids, pa.large_string()))):
         raise InvalidInputError(f"{path_format.format(indexes[0])}: {ROUNDED_COLUMN_REASON}")
@@ -116,8 +132,8 @@ def create_requests(
         end = start + len(targets.user_ids)
         rows: slice | np.ndarray = slice(start, end)
         if end - start > 1:
-            rows = start + np.unique(tombstones[rows].view(f"S{TOMBSTONE_BYTES}"), return_index=True)[1]
-        data = tombstones[rows].tobytes()
+            rows = start + _sort_distinct_rows(tombstones[rows])
+        data = tombstones.view(f"V{TOMBSTONE_BYTES}").ravel()[rows].tobytes()
         erasure_id = blake3(data, key=id_key).hexdigest(ERASURE_ID_BYTES)
         requests.append(
             ErasureRequest(
@@ -131,6 +147,16 @@ def create_requests(
         )
         start = end
     return requests
+
+
+def _sort_distinct_rows(tombstones: np.ndarray) -> np.ndarray:
+    """Return the indexes of the distinct rows of `tombstones` (uint8[n, 32]), in the order of their bytes."""
+    prefixes = tombstones.view(">u8")[:, 0].astype(np.uint64)
+    order = np.argsort(prefixes)
+    # Distinct users nearly always differ in these eight bytes, and numbers sort ten times faster than strings.
+    if np.diff(prefixes[order]).all():
+        return order
+    return np.unique(tombstones.view(f"S{TOMBSTONE_BYTES}"), return_index=True)[1]
 
 
 def _encode_distinct(shard_indexes: np.ndarray) -> bytes:

@@ -169,15 +169,21 @@ class CoreRoutes:
         if _PREFERRED_ASYNC.search(preferences):
             match = _PREFERRED_WAIT.search(preferences)
             timeout_seconds = int(match[1]) if match else 0
-        status = await self.erasures.erase_targets(targets, timeout_seconds, partial(wait_for_disconnect, request))
+        user_ids = targets.list_searched_ids()
+        # Its answer does not depend on the erasure, so its read of the metadata store need not follow the erasure.
+        search_check = asyncio.create_task(self.damaged_ids.needs_search(user_ids))
+        try:
+            status = await self.erasures.erase_targets(targets, timeout_seconds, partial(wait_for_disconnect, request))
+            needs_search = await search_check
+        finally:
+            search_check.cancel()
         info = create_erasure_info(status)
         reply: object = info
-        if user_ids := targets.list_searched_ids():
-            if api.DEFER_ID_SEARCH_HEADER not in request.headers:
-                reply_time = math.inf if timeout_seconds is None else received_time + ASYNC_REPLY_SECONDS
-                await self.damaged_ids.check_erasure(status.id, user_ids, reply_time - time.monotonic())
-            elif await self.damaged_ids.needs_search(user_ids):
-                reply = asdict(info) | asdict(api.DeferredIdSearch(needs_id_search=True))
+        if needs_search and api.DEFER_ID_SEARCH_HEADER in request.headers:
+            reply = asdict(info) | asdict(api.DeferredIdSearch(needs_id_search=True))
+        elif needs_search:
+            reply_time = math.inf if timeout_seconds is None else received_time + ASYNC_REPLY_SECONDS
+            await self.damaged_ids.check_erasure(status.id, user_ids, reply_time - time.monotonic())
         response = create_json_response(reply, 202 if info.state == "queued" else 200)
         response.headers["Location"] = f"/v1/erasures/{info.id}"
         return response
