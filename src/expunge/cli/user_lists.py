@@ -11,12 +11,13 @@ from pathlib import Path
 from typing import NamedTuple
 
 from cyclopts import Parameter
+from msgspec import Struct
 
 from expunge.api import MAX_ERASURE_IDS
 from expunge.data.records.ids import trim_id
 from expunge.errors import InvalidInputError
-from expunge.files.lists.ambiguity import find_embedded_ids
-from expunge.files.lists.listed_ids import UserIdEntry, check_listed_ids
+from expunge.files.lists.ambiguity import IdForm, find_embedded_ids
+from expunge.files.lists.listed_ids import check_listed_ids
 from expunge.files.lists.user_id_mapping import UserIdMapping
 
 
@@ -33,7 +34,7 @@ DEFAULT_USER_FILE_OPTIONS = UserFileOptions()
 _LIST_FILE_NAME = re.compile(r"-|.*\.(?:csv|tsv|txt|jsonl?|xlsx?|parquet)(?:\.gz)?", re.IGNORECASE)
 
 
-class Source(NamedTuple):
+class Source(Struct, frozen=True, order=True, gc=False):
     """`file_name` is empty for an argument of the command, and `line_number` is then its position."""
 
     file_name: str
@@ -80,13 +81,12 @@ class UserList(NamedTuple):
         return sum(len(chunk.user_ids) for chunk in self.chunks)
 
 
-def _read_arguments(arguments: Sequence[str], mapping: UserIdMapping) -> list[UserIdEntry]:
+def _read_arguments(arguments: Sequence[str], mapping: UserIdMapping) -> list[str]:
     """Return the ids of `arguments`, after the checks of a file's ids."""
-    user_ids = map(trim_id, arguments) if mapping.trim_ids else arguments
-    entries = [UserIdEntry(user_id, position) for position, user_id in enumerate(user_ids, start=1)]
+    user_ids = list(map(trim_id, arguments) if mapping.trim_ids else arguments)
     if mapping.verbatim_ids:
-        return entries
-    for user_id, position in entries:
+        return user_ids
+    for position, user_id in enumerate(user_ids, start=1):
         # A file that is named after a number or an address is more likely about that user, such as a saved receipt.
         is_existing_list = not user_id.isdecimal() and "@" not in user_id and os.path.isfile(user_id)
         if is_existing_list or _LIST_FILE_NAME.fullmatch(user_id):
@@ -94,8 +94,8 @@ def _read_arguments(arguments: Sequence[str], mapping: UserIdMapping) -> list[Us
                 f"user id {position} is the name of a file; give --file to erase the users in it,"
                 " or --verbatim-ids if it is an id"
             )
-    check_listed_ids(entries, "user id", starts_with_id=len(entries) == 1)
-    return entries
+    check_listed_ids(user_ids, range(1, len(user_ids) + 1), "user id", starts_with_id=len(user_ids) == 1)
+    return user_ids
 
 
 def read_user_list(arguments: Sequence[str], paths: Sequence[Path], options: UserFileOptions) -> UserList:
@@ -108,9 +108,9 @@ def read_user_list(arguments: Sequence[str], paths: Sequence[Path], options: Use
     sources: dict[str, Source] = {}
     skipped_texts: dict[str, Source] = {}
     ambiguity, request_count = None, len(arguments)
-    for user_id, position in _read_arguments(arguments, options):
+    for position, user_id in enumerate(_read_arguments(arguments, options), start=1):
         sources.setdefault(user_id, Source("", position))
-    embedded_ids = find_embedded_ids(list(sources), lambda text: True) if sources else {}
+    embedded_ids = find_embedded_ids(list(sources), IdForm(lambda text: True, [])) if sources else {}
     for path in paths:
         # The readers load Arrow, which an erasure of arguments does not need.
         from expunge.files.lists.user_ids import read_user_ids
@@ -121,14 +121,14 @@ def read_user_list(arguments: Sequence[str], paths: Sequence[Path], options: Use
         finally:
             gc.enable()
         previous_count, file_name = len(sources), str(path)
-        for user_id, line_number in file.entries:
+        for user_id, line_number in zip(file.user_ids, file.line_numbers, strict=True):
             sources.setdefault(user_id, Source(file_name, line_number))
         skipped_texts |= {text: Source(file_name, line_number) for text, line_number in file.skipped_texts.items()}
         ambiguity = ambiguity or (file.ambiguity and f"{path}: {file.ambiguity}")
         embedded_ids |= file.embedded_ids
-        request_count += len(file.entries)
-        counts = f"{len(file.entries):,} ids ({len(file.entries) - len(sources) + previous_count:,} repeated)"
-        lines = f"lines {file.entries[0].line_number} to {file.entries[-1].line_number}"
+        request_count += len(file.user_ids)
+        counts = f"{len(file.user_ids):,} ids ({len(file.user_ids) - len(sources) + previous_count:,} repeated)"
+        lines = f"lines {file.line_numbers[0]} to {file.line_numbers[-1]}"
         print(f"{path}: {counts} in {lines}; {file.description}", file=sys.stderr)
     if not sources:
         raise InvalidInputError("no user ids: pass USER_ID, or --file with one id on each line")

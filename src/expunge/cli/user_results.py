@@ -36,7 +36,8 @@ def list_results(chunk: UserChunk, matches: UserMatches, erasure: ErasureInfo | 
             match_result if count else "already_erased" if is_erased else "no_match",
             count,
             erasure.id if erasure else None,
-            *source,
+            source.file_name,
+            source.line_number,
         )
         for user_id, source, count, is_erased in zip(
             chunk.user_ids, chunk.sources, matches.matched_records, matches.is_already_erased, strict=True
@@ -54,7 +55,7 @@ def remove_repeated_users(results: Iterable[UserResult], canonical_ids: Mapping[
 
 def list_uncounted_results(chunk: UserChunk, erasure: ErasureInfo) -> list[UserResult]:
     return [
-        UserResult(user_id, "erased", None, erasure.id, *source)
+        UserResult(user_id, "erased", None, erasure.id, source.file_name, source.line_number)
         for user_id, source in zip(chunk.user_ids, chunk.sources, strict=True)
     ]
 

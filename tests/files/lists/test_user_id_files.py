@@ -17,7 +17,7 @@ def read_ids(tmp_path):
         file = read_user_ids(tmp_path / name, UserIdMapping(**options))
         if file.ambiguity and not is_counted:
             raise InvalidInputError(file.ambiguity)
-        return [tuple(entry) for entry in file.entries]
+        return list(zip(file.user_ids, file.line_numbers, strict=True))
 
     return read_file
 

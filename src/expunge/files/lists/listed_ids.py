@@ -4,38 +4,59 @@ They add to `normalize_id` what can go wrong in a list: several ids in one item,
 """
 
 import re
-from collections.abc import Sequence
-from typing import NamedTuple
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from itertools import compress, count
+from typing import TypeVar
 
 from expunge.data.records.ids import VERBATIM_ADVICE, find_id_error, normalize_id, trim_id
-from expunge.data.records.rounded_ids import ROUNDED_COLUMN_REASON, is_rounded_column
+from expunge.data.records.rounded_ids import ROUNDED_COLUMN_REASON, SPREADSHEET_DIGIT_COUNT, is_rounded_column
 from expunge.errors import InvalidInputError
 
 _HEADING = re.compile(r"\W*(?:user[ _-]?)?ids?\W*", re.IGNORECASE)
 _SEVERAL_IDS = re.compile(r"[,;\t]|\A\d+(?:(?: +|\|)\d+)+\Z")
+# `_find_refusal` refuses an id without any of these only if `normalize_id` does.
+_SUSPECT_CHARACTER = re.compile("""[,;\t |='"]""")
+
+Item = TypeVar("Item")
 
 
-class UserIdEntry(NamedTuple):
-    user_id: str
-    # For an argument of the command, its position from 1.
-    line_number: int
+def select_indexes(predicate: Callable[[Item], object], items: Iterable[Item]) -> Iterator[int]:
+    """Yield the indexes of the `items` that satisfy `predicate`. With a built-in one, no bytecode runs for an item."""
+    return compress(count(), map(predicate, items))
+
+
+def select_character_indexes(character_class: re.Pattern[str], texts: Sequence[str]) -> Iterator[int]:
+    """Yield the indexes of the `texts` that have such a character. Most lists have none, which one pass shows."""
+    other_bytes = bytes(code for code in range(128) if not character_class.match(chr(code)))
+    may_match = "".join(texts).encode(errors="surrogatepass").translate(None, other_bytes)
+    return select_indexes(character_class.search, texts if may_match else ())
 
 
 def check_listed_ids(
-    entries: Sequence[UserIdEntry], position_unit: str, *, is_table: bool = False, starts_with_id: bool = False
+    user_ids: Sequence[str],
+    positions: Sequence[int],
+    position_unit: str,
+    *,
+    is_table: bool = False,
+    starts_with_id: bool = False,
+    suspect_indexes: Iterable[int] | None = None,
 ) -> None:
-    """Raise InvalidInputError for the first of `entries` that may not be the id that was meant. It quotes no id.
+    """Raise InvalidInputError for the first of `user_ids` that may not be the id that was meant. It quotes no id.
 
-    With `starts_with_id`, the first entry is known not to be a heading.
+    With `starts_with_id`, the first is known not to be a heading. `suspect_indexes` include all that `normalize_id`
+    refuses, and are all indexes by default.
     """
-    for index, (user_id, position) in enumerate(entries):
+    indexes = set(range(len(user_ids)) if suspect_indexes is None else suspect_indexes)
+    indexes.update(select_indexes(_HEADING.fullmatch, user_ids), select_character_indexes(_SUSPECT_CHARACTER, user_ids))
+    for index in sorted(indexes):
+        user_id, position = user_ids[index], positions[index]
         if _HEADING.fullmatch(user_id) and (index > 0 or not starts_with_id):
             raise InvalidInputError(
                 f"{position_unit} {position} looks like a heading; delete it, or give --verbatim-ids if it is an id"
             )
         if reason := _find_refusal(user_id, is_table):
             raise InvalidInputError(f"{position_unit} {position}{reason}")
-    if is_rounded_column(entry.user_id for entry in entries):
+    if max(map(len, user_ids), default=0) > SPREADSHEET_DIGIT_COUNT and is_rounded_column(user_ids):
         raise InvalidInputError(ROUNDED_COLUMN_REASON)
 
 

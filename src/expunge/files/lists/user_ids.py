@@ -10,22 +10,27 @@ import re
 import sys
 from collections.abc import Iterator, Mapping, Sequence
 from functools import partial
-from itertools import chain, islice
+from itertools import chain, compress, count, islice
+from operator import methodcaller
 from pathlib import Path
 from typing import NamedTuple
 
+import pyarrow as pa
+from msgspec import Struct
+
+from expunge.data.records.id_columns import normalize_id_column
 from expunge.data.records.ids import trim_id
 from expunge.errors import InvalidInputError
 from expunge.files.lists.ambiguity import (
     IdForm,
-    Request,
+    Requests,
     find_embedded_ids,
     find_id_form,
     is_word,
     list_ambiguities,
     list_fragments,
 )
-from expunge.files.lists.listed_ids import UserIdEntry, check_listed_ids
+from expunge.files.lists.listed_ids import check_listed_ids, select_indexes
 from expunge.files.lists.user_id_mapping import UserIdMapping
 from expunge.files.readers.columns import SIMILAR_NAMES, match_selector, normalize_name, resolve_numeric_selectors
 from expunge.files.readers.formats import get_format_suffix
@@ -43,7 +48,7 @@ _JOINED_HEADING = re.compile(r'\S"?user[ _-]?id"?\Z', re.IGNORECASE)
 _LINE_BREAK = re.compile(r"\r\n|\r|\n")
 
 
-class Row(NamedTuple):
+class Row(Struct):
     cells: list[str]
     line_number: int
 
@@ -52,14 +57,17 @@ class Table(NamedTuple):
     # The rows above the requests that may name a user: the titles, and a header that no flag names.
     skipped_rows: list[Row]
     headings: list[str]
-    rows: list[Row]
+    # The cells of the requests, and the first line of each request.
+    columns: list[list[str]]
+    line_numbers: list[int]
     id_index: int
     delimiter: str | None
     description: str
 
 
 class UserIdFile(NamedTuple):
-    entries: list[UserIdEntry]
+    user_ids: list[str]
+    line_numbers: list[int]
     # Which lines and which column were read, for the person who runs the command.
     description: str
     # The first line that has a second reading, and that reading.
@@ -105,8 +113,10 @@ def _read_text(path: Path, encoding: str) -> str:
 
 
 def _parse_lines(text: str) -> Table:
-    rows = [Row([line], number) for number, line in enumerate(_LINE_BREAK.split(text), start=1) if line.strip()]
-    return Table([], [], rows, 0, None, "one on each line, no header")
+    lines = text.replace("\r\n", "\n").replace("\r", "\n").split("\n")
+    contents = list(map(str.strip, lines))
+    user_ids, line_numbers = list(compress(lines, contents)), list(compress(count(1), contents))
+    return Table([], [], [user_ids], line_numbers, 0, None, "one on each line, no header")
 
 
 def _iterate_rows(text: str, delimiter: str, is_strict: bool, skips_spaces: bool = False) -> Iterator[Row]:
@@ -169,11 +179,15 @@ def _parse_table(text: str, mapping: UserIdMapping, is_required: bool) -> Table 
     request_rows = rows[header_index + bool(headings) :]
     if mapping.no_header and mapping.delimiter is None and column_count > 1:
         _check_single_delimiter(text, delimiter, first_row)
-    for cells, line_number in request_rows:
-        if len(cells) != column_count:
-            raise InvalidInputError(f"row at line {line_number}: has {len(cells)} fields, expected {column_count}")
-        if not cells[id_index].strip():
-            raise InvalidInputError(f"row at line {line_number}: the user id is empty; fill it in, or delete the row")
+    for row in request_rows:
+        if len(row.cells) != column_count:
+            raise InvalidInputError(
+                f"row at line {row.line_number}: has {len(row.cells)} fields, expected {column_count}"
+            )
+        if not row.cells[id_index].strip():
+            raise InvalidInputError(
+                f"row at line {row.line_number}: the user id is empty; fill it in, or delete the row"
+            )
     skipped_rows = rows[:header_index]
     if headings and selector.isdecimal():
         resolve_numeric_selectors(headings, [selector])
@@ -183,7 +197,10 @@ def _parse_table(text: str, mapping: UserIdMapping, is_required: bool) -> Table 
     header_text = f"below the header at line {first_row.line_number}" if headings else "no header"
     title_text = f"; {header_index} line(s) above it skipped as a title" if header_index else ""
     description = f"column {id_index + 1}, {header_text}{title_text}"
-    return Table(skipped_rows, headings, request_rows, id_index, delimiter, description)
+    cells = list(chain.from_iterable(row.cells for row in request_rows))
+    columns = [cells[index::column_count] for index in range(column_count)]
+    line_numbers = [row.line_number for row in request_rows]
+    return Table(skipped_rows, headings, columns, line_numbers, id_index, delimiter, description)
 
 
 def _check_unnamed_header(header: Row, rows: Sequence[Row], id_index: int) -> None:
@@ -211,47 +228,59 @@ def _check_single_delimiter(text: str, delimiter: str, first_row: Row) -> None:
 
 
 def _read_requests(table: Table, mapping: UserIdMapping) -> UserIdFile:
-    if not table.rows:
+    if not table.line_numbers:
         raise InvalidInputError("the file holds no user id")
     _check_headings(table)
-    requests = [
-        Request(
-            trim_id(cells[table.id_index]) if mapping.trim_ids else cells[table.id_index],
-            [cell.strip() for index, cell in enumerate(cells) if index != table.id_index],
-            line_number,
-        )
-        for cells, line_number in table.rows
+    user_ids, line_numbers = table.columns[table.id_index], table.line_numbers
+    user_ids = list(map(trim_id, user_ids)) if mapping.trim_ids else user_ids
+    other_columns = [
+        list(map(str.strip, cells)) for index, cells in enumerate(table.columns) if index != table.id_index
     ]
-    entries = [UserIdEntry(request.user_id, request.line_number) for request in requests]
+    requests = Requests(user_ids, other_columns, line_numbers)
     if not mapping.verbatim_ids:
-        check_listed_ids(entries, "line", is_table=table.delimiter is not None, starts_with_id=mapping.no_header)
-    user_ids = [request.user_id for request in requests]
-    has_id_form = find_id_form(user_ids)
+        check_listed_ids(
+            user_ids,
+            line_numbers,
+            "line",
+            is_table=table.delimiter is not None,
+            starts_with_id=mapping.no_header,
+            suspect_indexes=_find_refused_ids(user_ids),
+        )
+    id_form = find_id_form(user_ids)
     skipped_texts = _list_skipped_texts(table.skipped_rows)
     ambiguities = chain(
-        _find_skipped_requests(table.skipped_rows, skipped_texts, has_id_form),
-        _find_joined_lines(table, requests, has_id_form),
+        _find_skipped_requests(table.skipped_rows, skipped_texts, id_form),
+        _find_joined_lines(table, user_ids, id_form),
         _find_repeated_users(requests),
-        list_ambiguities(requests, has_id_form),
+        list_ambiguities(requests, id_form),
     )
     heading = table.headings[table.id_index].strip() if table.headings else ""
-    embedded_ids = find_embedded_ids(user_ids, has_id_form, heading)
-    return UserIdFile(entries, table.description, next(ambiguities, None), skipped_texts, embedded_ids)
+    embedded_ids = find_embedded_ids(user_ids, id_form, heading)
+    return UserIdFile(user_ids, line_numbers, table.description, next(ambiguities, None), skipped_texts, embedded_ids)
+
+
+def _find_refused_ids(user_ids: Sequence[str]) -> list[int] | None:
+    """Return the indexes of those that `normalize_id` refuses, or None if one is no valid Unicode."""
+    try:
+        _, refused_rows = normalize_id_column(pa.array(user_ids, pa.large_string()), "string")
+    except UnicodeError:
+        return None
+    return [index for indexes in refused_rows.values() for index in indexes.tolist()]
 
 
 def _list_skipped_texts(rows: Sequence[Row]) -> dict[str, int]:
     if sum(len(cell) for row in rows for cell in row.cells) > _MAX_TITLE_CHARACTERS:
         raise InvalidInputError(f"the lines above the header have over {_MAX_TITLE_CHARACTERS:,} characters")
-    return {text: line_number for cells, line_number in rows for cell in cells for text in list_fragments(cell)}
+    return {text: row.line_number for row in rows for cell in row.cells for text in list_fragments(cell)}
 
 
-def _find_skipped_requests(rows: Sequence[Row], texts: Mapping[str, int], has_id_form: IdForm) -> Iterator[str]:
+def _find_skipped_requests(rows: Sequence[Row], texts: Mapping[str, int], id_form: IdForm) -> Iterator[str]:
     """Describe the skipped `rows` that have a text of the ids' form, or only numbers."""
-    line_numbers = {line_number for text, line_number in texts.items() if has_id_form(text)}
-    for cells, line_number in rows:
-        has_only_numbers = line_number in texts.values() and not any(map(str.isalpha, "".join(cells)))
-        if line_number in line_numbers or has_only_numbers:
-            yield f"line {line_number} was skipped, but could be a request"
+    line_numbers = {line_number for text, line_number in texts.items() if id_form.matches(text)}
+    for row in rows:
+        has_only_numbers = row.line_number in texts.values() and not any(map(str.isalpha, "".join(row.cells)))
+        if row.line_number in line_numbers or has_only_numbers:
+            yield f"line {row.line_number} was skipped, but could be a request"
 
 
 def _check_headings(table: Table) -> None:
@@ -267,34 +296,46 @@ def _check_headings(table: Table) -> None:
             " texts and labels. To erase every user in it, permanently and with all of their records, save the user id"
             " column as a file of its own"
         )
+    user_ids, line_numbers = table.columns[table.id_index], table.line_numbers
     # `cat` joins a header to a last line without a line break, which leaves the number of requests as it is.
-    joined_rows = [row for row in table.rows if _JOINED_HEADING.search(row.cells[table.id_index])]
-    if joined_rows and not 1 < len(joined_rows) == len(table.rows):
-        raise InvalidInputError(f"line {joined_rows[0].line_number} ends with the heading user_id; remove it there")
-    sorted_names = sorted(names)
-    for cells, line_number in table.rows if names else ():
-        user_id = cells[table.id_index]
-        user_id = user_id if user_id.isdecimal() else normalize_name(user_id)
-        if user_id in names and (not user_id.isdecimal() or sorted(map(normalize_name, cells)) == sorted_names):
-            raise InvalidInputError(f"line {line_number} looks like a heading; give each table as a --file of its own")
+    indexes = select_indexes(methodcaller("endswith", ("d", "D", '"')), user_ids)
+    joined_indexes = [index for index in indexes if _JOINED_HEADING.search(user_ids[index])]
+    if joined_indexes and not 1 < len(joined_indexes) == len(user_ids):
+        raise InvalidInputError(
+            f"line {line_numbers[joined_indexes[0]]} ends with the heading user_id; remove it there"
+        )
+    for index in select_indexes(set(names).__contains__, normalized_ids := _normalize_names(user_ids) if names else []):
+        row_names = sorted(normalize_name(column[index]) for column in table.columns)
+        if not normalized_ids[index].isdecimal() or row_names == sorted(names):
+            raise InvalidInputError(
+                f"line {line_numbers[index]} looks like a heading; give each table as a --file of its own"
+            )
 
 
-def _find_joined_lines(table: Table, requests: Sequence[Request], has_id_form: IdForm) -> Iterator[str]:
+def _normalize_names(texts: Sequence[str]) -> list[str]:
+    """No text has a NUL."""
+    return normalize_name("\0".join(texts)).split("\0")
+
+
+def _find_joined_lines(table: Table, user_ids: Sequence[str], id_form: IdForm) -> Iterator[str]:
     """Describe the lines that `cat` may have joined to a header, and the rows that stray quotes may have joined."""
     heading = normalize_name(table.headings[table.id_index]) if table.headings else ""
-    for user_id, _, line_number in requests if heading[:1].isalpha() else ():
-        if not user_id.isdecimal() and normalize_name(user_id).endswith(heading):
-            yield f"line {line_number} could end with the heading of a second file"
-    user_ids = {request.user_id for request in requests}
-    separators = re.compile(f"[\r\n{re.escape(table.delimiter or '')}]")
-    for cells, line_number in (Row(table.headings, table.rows[0].line_number - 1), *table.rows):
+    if heading[:1].isalpha():
+        for index in select_indexes(methodcaller("endswith", heading), _normalize_names(user_ids)):
+            yield f"line {table.line_numbers[index]} could end with the heading of a second file"
+    if not any("\n" in text or "\r" in text for text in map("".join, (table.headings, *table.columns))):
+        return
+    distinct_ids, separators = set(user_ids), re.compile(f"[\r\n{re.escape(table.delimiter or '')}]")
+    rows = zip(zip(*table.columns, strict=True), table.line_numbers, strict=True)
+    for cells, line_number in chain([(table.headings, table.line_numbers[0] - 1)], rows):
         for cell in filter(_LINE_BREAK.search, cells):
             fields = (field.strip(' "') for field in separators.split(cell))
-            if any(has_id_form(field) and field not in user_ids for field in fields):
+            if any(id_form.matches(field) and field not in distinct_ids for field in fields):
                 yield f"line {line_number} has a quoted field of several lines, of which one could be another request"
 
 
-def _find_repeated_users(requests: Sequence[Request]) -> Iterator[str]:
-    repeat_count = len(requests) - len({request.user_id for request in requests})
-    if requests[0].other_cells and repeat_count >= max(_MIN_REPEAT_COUNT, len(requests) / 4):
+def _find_repeated_users(requests: Requests) -> Iterator[str]:
+    request_count = len(requests.user_ids)
+    repeat_count = request_count - len(set(requests.user_ids)) if requests.other_columns else 0
+    if repeat_count >= max(_MIN_REPEAT_COUNT, request_count / 4):
         yield f"this could be a file of records, since {repeat_count:,} rows repeat a user"
