@@ -104,7 +104,14 @@ def encode_prediction_body(
 
 def convert_user_ids(user_ids: Iterable[Id]) -> list[str]:
     check_collection(user_ids, "user_ids")
-    return [convert_id(user_id, f"user_ids[{index}]") for index, user_id in enumerate(user_ids)]
+    values: list[Any] = list(user_ids)
+    # Checking each type once is far faster than `convert_id` for each value.
+    types = set(map(type, values))
+    if types <= {str}:
+        return values
+    if all(issubclass(item, SupportsIndex) and not issubclass(item, bool | str) for item in types):
+        return list(map(str, map(operator.index, values)))
+    return [convert_id(user_id, f"user_ids[{index}]") for index, user_id in enumerate(values)]
 
 
 def encode_user_ids(user_ids: Iterable[Id], verbatim_ids: bool = False) -> bytes:

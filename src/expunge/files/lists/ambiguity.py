@@ -12,7 +12,7 @@ import unicodedata
 from collections import Counter
 from collections.abc import Callable, Hashable, Iterator, Sequence
 from functools import partial
-from itertools import accumulate, compress, count, islice, repeat
+from itertools import accumulate, compress, count, islice
 from typing import NamedTuple
 
 from expunge.files.lists.listed_ids import select_character_indexes, select_indexes
@@ -98,7 +98,9 @@ def find_id_form(user_ids: Sequence[str]) -> IdForm:
         )
     token_lengths = list(map(_compute_token_length, user_ids))
     # If all are tokens of one length, as UUIDs are, then a few different patterns show that no pattern is as common.
-    are_tokens = None not in token_lengths and len(set(token_lengths)) == 1 < len(set(_compute_patterns(user_ids[:100])))
+    are_tokens = None not in token_lengths and len(set(token_lengths)) == 1 < len(
+        set(_compute_patterns(user_ids[:100]))
+    )
     forms: dict[Callable[[str], Hashable], Sequence[Hashable]] = {
         _compute_pattern: [] if are_tokens else _compute_patterns(user_ids),
         _compute_token_length: token_lengths,
