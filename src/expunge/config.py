@@ -32,11 +32,21 @@ Device = Annotated[str, Meta(pattern=r"^(cpu|cuda:(0|[1-9][0-9]{0,2}))\Z")]
 ThreadCount = Annotated[int, Meta(ge=1, le=1024)]
 IdType = Literal["auto", "string", "integer", "uuid", "phone", "email"]
 Role = Literal["gateway", "controller", "trainer", "predictor", "store", "etcd"]
-# In `--roles` and `cluster.json`, the role "store" covers the store, ledger, reducer and grantor processes.
-ProcessRole = Literal[Role, "ledger", "reducer", "grantor"]
+# In `--roles` and `cluster.json`, the role "store" covers the store, ledger, reducer, grantor and agent processes.
+ProcessRole = Literal[Role, "ledger", "reducer", "grantor", "agent"]
 # In port order, from the node's `base_port`.
 Service = Literal[
-    "gateway", "predictor", "controller", "store", "etcd", "etcd_peer", "supervisor", "ledger", "reducer", "grantor"
+    "gateway",
+    "predictor",
+    "controller",
+    "store",
+    "etcd",
+    "etcd_peer",
+    "supervisor",
+    "ledger",
+    "reducer",
+    "grantor",
+    "agent",
 ]
 QuorumAction = Literal["add", "remove"]
 PositiveSeconds = Annotated[float, Meta(gt=0, le=1e9)]
@@ -509,7 +519,10 @@ class ProcessSettings(Struct, frozen=True, kw_only=True):
 
     def get_public_role(self) -> Role:
         """Return the role under which `--roles` selects this process and `cluster.json` lists it."""
-        return "store" if self.role == "ledger" or self.role == "reducer" or self.role == "grantor" else self.role
+        match self.role:
+            case "ledger" | "reducer" | "grantor" | "agent":
+                return "store"
+        return self.role
 
 
 def check_json_values(value: object, location: str) -> None:

@@ -98,6 +98,8 @@ class PollJobs(Request["JobAssignment"], frozen=True):
     # For a new leader to adopt. With None, the trainer sends them only after `JobAssignment.requests_offers`.
     offers: "tuple[OfferedJob, ...] | None" = ()
     resources: SlotResources = SlotResources()
+    # The `compute_nodes_digest` of the last nodes that the caller has received. While it is current, a reply has none.
+    nodes_digest: bytes = b""
 
 
 class JobAssignment(Message, frozen=True):
@@ -227,6 +229,8 @@ class PollVersion(Request["VersionUpdate"], frozen=True, kw_only=True):
     unreadable_keys: tuple[str, ...] = ()
     # The id of each ensemble whose plug-in the predictor cannot load, with the reason.
     model_errors: tuple[tuple[int, str], ...] = ()
+    # See `PollJobs`.
+    nodes_digest: bytes = b""
 
 
 class ReleasePredictor(Request[None], frozen=True):
@@ -351,10 +355,14 @@ class UnreadData(Message, frozen=True):
 
 
 class SweepDelta(Message, frozen=True):
-    """The view lists only the shards in `changed_indexes`. The others are as in `base_round` of the same term."""
+    """The view lists only the shards in `changed_indexes`, the new batches, and the nodes if they have changed.
+
+    The rest is as in `base_round` of the same term.
+    """
 
     base_round: int
     changed_indexes: frozenset[int]
+    dropped_batches: frozenset[ObjectReference] = frozenset()
 
 
 class SweepView(Message, frozen=True):
@@ -428,6 +436,8 @@ class PollSweep(Request[SweepView], frozen=True):
     # The disk's throughput when it was last busy.
     disk_bytes_per_second: float | None = None
     oldest_unwritten_seconds: float = 0
+    # Replaces `disk_list` unless it is empty. A leader that needs the list itself raises StateChangedError.
+    disk_list_digest: bytes = b""
 
 
 # Gateways
@@ -508,6 +518,10 @@ class ErasureChanges(Message, frozen=True):
 class PollErasureChanges(Request[ErasureChanges], frozen=True):
     leader_term: int
     cursor: int
+    # The erasures whose changes the reply waits for and reports. None stands for all.
+    ids: frozenset[str] | None = None
+    # See `PollJobs`.
+    nodes_digest: bytes = b""
 
 
 class Pin(Message, frozen=True):
@@ -739,3 +753,5 @@ class ProbeLeader(Request[ClusterIdentity], frozen=True):
 
     # The caller's `describe_object_store`. A node with another one than the controller's finds no leader.
     object_store: str | None = None
+    # A standby refuses only after this time, and answers at once if it takes over meanwhile.
+    wait_seconds: float = 0
