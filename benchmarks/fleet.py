@@ -286,6 +286,9 @@ def run_fleet(cluster: TemporaryCluster, arguments: argparse.Namespace) -> dict[
     with cluster.create_client() as client:
         client.wait_until_settled(arguments.timeout_seconds)
     settings = resolve_local_deployment(cluster.data_directory).list_processes()[0]
+    serving = msgspec.structs.replace(settings.config.serving, processes_per_node=arguments.predictors_per_node)
+    config = msgspec.structs.replace(settings.config, serving=serving)
+    settings = msgspec.structs.replace(settings, role="agent", config=config)
     size = FleetSize(arguments.shards, arguments.nodes, arguments.slots_per_node, arguments.predictors_per_node)
     stand_in_cpus = arguments.cpus[1 + arguments.quorum_cpus :] or arguments.cpus[-1:]
     shared = SharedState(size, min(len(stand_in_cpus), size.nodes))

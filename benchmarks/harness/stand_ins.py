@@ -1,6 +1,8 @@
 """Nodes that speak the real protocol and hold no data, so that only the control plane can be the limit.
 
-A stand-in predictor runs the real lease, rounds and version polls. Loads and jobs are sleeps of fixed mean durations.
+Each runs the real agent, which its trainers and predictors call through the real clients, but without a socket. A
+predictor runs the real lease, rounds and version polls, and a gateway the real feed of erasures. Loads and jobs are
+sleeps of fixed mean durations.
 """
 
 import asyncio
@@ -25,6 +27,7 @@ import uvloop
 from expunge import protocol
 from expunge.config import NodeConfig, ProcessSettings
 from expunge.control.quorum.lease import NO_VERSION, Lease
+from expunge.control.state.deltas import compute_list_digest, compute_nodes_digest
 from expunge.errors import ExpungeError, OverloadedError
 from expunge.formats import (
     ERASURE_ID_BYTES,
@@ -38,7 +41,10 @@ from expunge.formats import (
     ShardResult,
     VersionHeader,
 )
+from expunge.services.agent.client import AgentGrantorClient, AgentLeaderClient, AgentLink
+from expunge.services.agent.server import Agent
 from expunge.services.clock import read_lease_clock
+from expunge.services.gateway.erasure_feed import ErasureFeed
 from expunge.services.grantor.client import GrantorClient
 from expunge.services.leader_client import LeaderCaller, LeaderClient
 from expunge.services.predictor import version_poller
@@ -137,10 +143,8 @@ def format_erasure_id(index: int) -> str:
 def skip_large_fields() -> None:
     """Leave the large fields of replies undecoded, so that a few processes can play thousands."""
     skipped_names = {
-        protocol.VersionUpdate: {"pages", "announced_voters", "page_deltas", "nodes"},
-        protocol.JobAssignment: {"nodes"},
+        protocol.VersionUpdate: {"pages", "announced_voters", "page_deltas"},
         protocol.IngestAttempt: {"nodes"},
-        protocol.ErasureChanges: {"nodes"},
         protocol.SweepView: {"open_attempt_ids", "shards", "batches", "delta", "nodes"},
     }
     create_decoder = rpc._create_reply_decoder
@@ -158,6 +162,17 @@ def skip_large_fields() -> None:
 
     rpc._create_reply_decoder = create_partial_decoder
     version_poller.apply_page_deltas = lambda pages, update: {}
+
+
+class AgentConnection:
+    """Replaces the RPC pool between a process and its node's agent."""
+
+    def __init__(self, agent: Agent) -> None:
+        self._handlers = agent.get_handlers()
+
+    async def call(self, host: str, port: int, request: protocol.Request[Any], timeout_seconds: float) -> Any:
+        reply = await self._handlers[type(request)](request)
+        return rpc._create_reply_decoder(type(request)).decode(reply) if isinstance(reply, msgspec.Raw) else reply
 
 
 class StandInLoader:
@@ -254,6 +269,8 @@ class StandInNode:
         self._gateway_leader = self._create_leader_client()
         # By id, the indexes of this gateway's erasures whose client still waits.
         self._awaited_indexes: dict[str, int] = {}
+        self._feed = ErasureFeed(self._gateway_leader, self._awaited_indexes)
+        self._agent: Any = AgentConnection(Agent(settings, self._create_pool(), self._tasks))
 
     async def run_processes(self) -> None:
         size = self._shared.size
@@ -306,7 +323,7 @@ class StandInNode:
                     swept_round=view.round,
                     known_term=view.leader_term,
                     known_round=view.round,
-                    disk_list=view.disk_list or poll.disk_list,
+                    disk_list_digest=compute_list_digest(view.disk_list) if view.disk_list else poll.disk_list_digest,
                 )
 
     # The gateway
@@ -321,15 +338,15 @@ class StandInNode:
         tombstones = generator.bytes(TOMBSTONE_BYTES * id_count)
         erasure = protocol.ErasureRequest(erasure_id, 0, tombstones, np.asarray(shard_indexes, "<u2").tobytes())
         self._awaited_indexes[erasure_id] = index
+        self._feed.report_new_id()
         while not (statuses := await self._try_call(self._gateway_leader, protocol.SubmitErasures([erasure]))):
             pass
         self._record_statuses(statuses)
 
     async def _follow_erasures(self) -> None:
-        position = (0, 0)
         while True:
-            if changes := await self._try_call(self._gateway_leader, protocol.PollErasureChanges(*position)):
-                position, statuses = (changes.leader_term, changes.cursor), changes.statuses
+            with contextlib.suppress(ExpungeError):
+                statuses = (await self._feed.poll_changes()).statuses
                 if statuses is None:
                     statuses = await self._try_call(
                         self._gateway_leader, protocol.GetErasures([*self._awaited_indexes])
@@ -369,15 +386,17 @@ class StandInNode:
     # Trainers
 
     async def _run_trainer(self) -> None:
-        leader, trainer_id = self._create_leader_client(), f"{self._node.name}/{secrets.token_hex(8)}"
+        leader = AgentLeaderClient(self._create_pool(), self._settings, AgentLink(self._agent, self._settings))
+        trainer_id, nodes_digest = f"{self._node.name}/{secrets.token_hex(8)}", b""
         attempts: dict[int, asyncio.Task[None]] = {}
         offers: dict[int, protocol.OfferedJob] = {}
         should_offer = True
         while True:
             offered = tuple(offers.values()) if should_offer else None
-            poll = protocol.PollJobs(trainer_id, self._node.name, list(attempts), offered)
+            poll = protocol.PollJobs(trainer_id, self._node.name, list(attempts), offered, nodes_digest)
             if assignment := await self._try_call(leader, poll):
                 should_offer = assignment.requests_offers
+                nodes_digest = compute_nodes_digest(assignment.nodes) if assignment.nodes else nodes_digest
                 for attempt_id in attempts.keys() - assignment.attempt_ids:
                     attempts.pop(attempt_id).cancel()
                     offers.pop(attempt_id, None)
@@ -472,11 +491,12 @@ class StandInNode:
 
         is_tokenless = False
         loader, pool = StandInLoader(lease, check_version), self._create_pool()
-        rounds = RoundRunner(lease, loader, GrantorClient(pool, self._view))
-        rounds.set_predictor_count(shared.size.nodes * shared.size.predictors_per_node)
+        link = AgentLink(self._agent, self._settings)
+        rounds = RoundRunner(lease, loader, GrantorClient(pool, self._view), AgentGrantorClient(link, self._node.name))
+        rounds.set_cluster_size(shared.size.nodes, shared.size.predictors_per_node)
         rounds.finish_listeners.append(answer_requests)
         loader.progress_listeners.append(answer_requests)
-        leader = LeaderClient(pool, self._settings)
+        leader = AgentLeaderClient(pool, self._settings, link)
         poller = version_poller.VersionPoller(
             lease, loader, rounds, leader, self._node.name, "", lambda nodes: None, self._tasks
         )

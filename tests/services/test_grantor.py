@@ -145,7 +145,7 @@ class ScriptedPool:
             await asyncio.sleep(0)
         if max_version is None:
             raise UnavailableError("the grantor is not initialized")
-        return LeaseReply(host, 1, NAMES, 1, max_version, 5)
+        return [LeaseReply(host, 1, NAMES, 1, max_version, 5) for _ in request.requests]
 
 
 @pytest.mark.parametrize(

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from expunge import formats, protocol
 from expunge.catalog import create_default_catalog
 from expunge.config import NodeConfig, ProcessSettings
-from expunge.errors import NotLeaderError, UnavailableError
+from expunge.errors import ClusterReplacedError, NotLeaderError, UnavailableError
 from expunge.services import leader_client
 from expunge.services.gateway.erasure_requests import ErasureTargets
 from expunge.services.gateway.erasures import ErasureService
@@ -92,3 +92,23 @@ async def test_call_to_a_frozen_leader_fails_with_the_explanation_of_a_standby(s
     leader = LeaderClient(SimpleNamespace(call=call_controller), settings)
     with pytest.raises(UnavailableError, match="controller on node-1"):
         await leader.call(protocol.GetClusterStatus(), timeout_seconds=0)
+
+
+async def test_call_to_a_frozen_leader_fails_as_soon_as_a_standby_knows_of_a_replacement(settings, monkeypatch):
+    monkeypatch.setattr(leader_client, "TAKEOVER_CHECK_SECONDS", 0)
+    nodes = tuple(NodeConfig(f"node-{index}", f"host-{index}") for index in range(3))
+    settings = replace(settings, config=replace(settings.config, cluster=replace(settings.config.cluster, nodes=nodes)))
+    is_frozen = False
+
+    async def call_controller(host, port, request, timeout_seconds):
+        nonlocal is_frozen
+        is_frozen |= not isinstance(request, protocol.ProbeLeader)
+        if host != "host-0":
+            raise ClusterReplacedError("replaced") if is_frozen else NotLeaderError(f"{host} is a standby")
+        if is_frozen:
+            await asyncio.Event().wait()
+        return create_identity(settings)
+
+    leader = LeaderClient(SimpleNamespace(call=call_controller), settings)
+    with pytest.raises(ClusterReplacedError):
+        await asyncio.wait_for(leader.call(protocol.GetLedgerHead()), WAIT_SECONDS)

@@ -24,7 +24,7 @@ def run_in_foreground(deployment: Deployment, as_json: bool) -> None:
             "ledger_archive": archive_location,
             "cluster_id": deployment.cluster_id,
         }
-        process_count = len(description.processes) + len(description.grantors)
+        process_count = len(description.processes) + len(description.grantors) + len(description.agents)
         lines = [
             f"Expunge is running {process_count} processes. Press Ctrl-C to stop them.",
             f"  gateways    {' '.join(description.gateway_urls)}",

@@ -34,6 +34,8 @@ class ClusterDescription(Struct, frozen=True, kw_only=True):
     processes: list[ProcessDescription]
     # Listed apart, because predictions outlast a stop of every controller, store or etcd member, but not of these.
     grantors: tuple[ProcessDescription, ...] = ()
+    # Listed apart, because trainers and predictors use them whatever happens to the stores.
+    agents: tuple[ProcessDescription, ...] = ()
 
     def __repr__(self) -> str:
         return f"ClusterDescription(gateway_urls={self.gateway_urls}, processes={self.processes})"

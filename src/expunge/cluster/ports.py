@@ -19,6 +19,7 @@ _ROLE_SERVICES: dict[ProcessRole, tuple[Service, ...]] = {
     "ledger": ("ledger",),
     "reducer": ("reducer",),
     "grantor": ("grantor",),
+    "agent": ("agent",),
     "etcd": ("etcd", "etcd_peer", "supervisor"),
     "trainer": (),
 }

@@ -9,7 +9,7 @@ import time
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import AsyncExitStack, asynccontextmanager
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, get_args
 
 import msgspec
 
@@ -27,7 +27,7 @@ from expunge.cluster.quorum_synchronizer import QuorumSynchronizer
 from expunge.cluster.sqlite_lock import watch_write_lock
 from expunge.cluster.supervisor_server import serve_supervisor_port
 from expunge.cluster.validation import check_machine
-from expunge.config import NodeConfig, ProcessSettings, Role
+from expunge.config import NodeConfig, ProcessRole, ProcessSettings, Role
 from expunge.errors import ExpungeError
 from expunge.services.peer_storage import check_peer_archive, check_peer_object_store
 from expunge.services.process_group import ProcessGroup
@@ -126,15 +126,16 @@ class Supervisor:
             export_token=secrets.export_token,
             worker_token=secrets.worker_token,
             ca_file=cluster.tls.ca_file if cluster.tls else None,
-            processes=self._describe_processes(are_grantors=False),
-            grantors=tuple(self._describe_processes(are_grantors=True)),
+            processes=self._describe_processes(set(get_args(ProcessRole)) - {"grantor", "agent"}),
+            grantors=tuple(self._describe_processes({"grantor"})),
+            agents=tuple(self._describe_processes({"agent"})),
         )
 
-    def _describe_processes(self, are_grantors: bool) -> list[ProcessDescription]:
+    def _describe_processes(self, roles: set[ProcessRole]) -> list[ProcessDescription]:
         return [
             ProcessDescription(process.settings.get_public_role(), process.settings.node.name, pid)
             for process in self._processes
-            if (process.settings.role == "grantor") == are_grantors and (pid := process.get_pid())
+            if process.settings.role in roles and (pid := process.get_pid())
         ]
 
     def _list_served_nodes(self) -> list[NodeConfig]:

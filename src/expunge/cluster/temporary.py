@@ -117,7 +117,10 @@ class TemporaryCluster:
         description = self.read_description()
         pids = [
             process.pid
-            for process in (*description.processes, *(description.grantors if role is None else ()))
+            for process in (
+                *description.processes,
+                *((*description.grantors, *description.agents) if role is None else ()),
+            )
             if node in (None, process.node) and role in (None, process.role)
         ]
         for pid in pids:

@@ -2,12 +2,13 @@
 
 import asyncio
 import math
+import time
 from collections.abc import Callable
 from functools import partial
 from typing import Protocol
 
 from expunge.config import NodeConfig, ProcessSettings
-from expunge.errors import NotLeaderError, RolledBackError, UnavailableError
+from expunge.errors import ClusterReplacedError, NotLeaderError, RolledBackError, UnavailableError
 from expunge.protocol import GetClusterStatus, ProbeLeader, Reply, Request
 from expunge.services.identity import check_identity, create_identity, describe_object_store
 from expunge.services.shared_reads import SharedReads
@@ -17,9 +18,14 @@ from expunge.transport.rpc import RpcPool
 # A call that is unanswered for this long makes the client ask whether another controller has taken over.
 TAKEOVER_CHECK_SECONDS = 0.7
 PROBE_TIMEOUT_SECONDS = 0.5
+# Once a search has failed, a standby holds each probe for this long, and answers it at once if it takes over. Repeated
+# probes from every node would otherwise delay the takeover.
+PROBE_WAIT_SECONDS = 0.35
 RETRY_DELAY_SECONDS = 0.05
 # Status requests within this time share one call. After an outage, their replies would fill the leader's link.
 STATUS_INTERVAL_SECONDS = 0.05
+# The most informative first.
+_INFORMATIVE_ERROR_TYPES = (ClusterReplacedError, RolledBackError, NotLeaderError)
 
 
 class LeaderCaller(Protocol):
@@ -33,11 +39,13 @@ class LeaderClient:
         self._pool = pool
         self._view = open_quorum_view(settings)
         self._identity = create_identity(settings)
-        self._probe = ProbeLeader(describe_object_store(settings))
+        self._object_store = describe_object_store(settings)
         self._leader: NodeConfig | None = None
         self._search: asyncio.Task[NodeConfig | UnavailableError] | None = None
         # A standby's answer to the last search, if that found no leader. It names the processes that do not answer.
         self._standby_error: NotLeaderError | None = None
+        # When the last search that found a leader ended.
+        self._success_time = -math.inf
         self._status_reads, self._status_time = SharedReads(), -math.inf
 
     async def call(self, request: Request[Reply], timeout_seconds: float = 10) -> Reply:
@@ -84,12 +92,16 @@ class LeaderClient:
         check_delay_seconds = TAKEOVER_CHECK_SECONDS
         try:
             while not (await asyncio.wait([reply], timeout=check_delay_seconds))[0]:
+                if leader == self._leader and time.monotonic() < self._success_time + TAKEOVER_CHECK_SECONDS / 2:
+                    continue  # The search of another call has just found this leader.
                 search = self._start_search()
                 await asyncio.wait([reply, search], return_when=asyncio.FIRST_COMPLETED)
                 if reply.done():
                     break
-                has_leader = isinstance(search.result(), NodeConfig)
-                if has_leader and search.result() != leader:
+                if isinstance(result := search.result(), ClusterReplacedError):
+                    raise result.with_traceback(None)
+                has_leader = isinstance(result, NodeConfig)
+                if has_leader and result != leader:
                     raise NotLeaderError(f"{leader.name} is no longer the leader")
                 check_delay_seconds = TAKEOVER_CHECK_SECONDS if has_leader else RETRY_DELAY_SECONDS
             return reply.result()
@@ -101,7 +113,6 @@ class LeaderClient:
         result = await asyncio.shield(self._start_search())
         if isinstance(result, UnavailableError):
             raise result.with_traceback(None)
-        self._leader = result
         return result
 
     def _start_search(self) -> asyncio.Task[NodeConfig | UnavailableError]:
@@ -112,36 +123,36 @@ class LeaderClient:
     async def _search_leader(self) -> NodeConfig | UnavailableError:
         """Return the first controller that claims to lead, or else the most informative error."""
         nodes = self._view.get_quorum().list_nodes()
-        pending_nodes = set(nodes)
+        errors: dict[NodeConfig, UnavailableError] = {}
 
-        async def repeat_probe(node: NodeConfig) -> NodeConfig | UnavailableError:
+        async def repeat_probe(node: NodeConfig) -> NodeConfig | None:
             """A standby may take over while the probe of a frozen controller waits for its timeout."""
-            while not isinstance(result := await self._probe_controller(node), NodeConfig):
-                pending_nodes.discard(node)
-                if pending_nodes:
-                    await asyncio.sleep(RETRY_DELAY_SECONDS)
-                if not pending_nodes:
-                    break
-            return result
+            while True:
+                wait_seconds = PROBE_WAIT_SECONDS if self._standby_error or node in errors else 0
+                if isinstance(result := await self._probe_controller(node, wait_seconds), NodeConfig):
+                    return result
+                errors[node] = result
+                if len(errors) == len(nodes) or isinstance(result, ClusterReplacedError):
+                    return None
+                await asyncio.sleep(RETRY_DELAY_SECONDS)
 
         probes = [asyncio.create_task(repeat_probe(node)) for node in nodes]
-        errors: list[UnavailableError] = []
         try:
-            for probe in asyncio.as_completed(probes):
-                if isinstance(result := await probe, NodeConfig):
-                    self._standby_error = None
-                    return result
-                errors.append(result)
+            finished, _ = await asyncio.wait(probes, return_when=asyncio.FIRST_COMPLETED)
         finally:
             for task in probes:
                 task.cancel()
-        error = max(errors, key=lambda error: (isinstance(error, RolledBackError), isinstance(error, NotLeaderError)))
+        if leaders := [node for probe in finished if (node := probe.result())]:
+            self._leader, self._standby_error, self._success_time = leaders[0], None, time.monotonic()
+            return leaders[0]
+        error = max(errors.values(), key=lambda error: [isinstance(error, item) for item in _INFORMATIVE_ERROR_TYPES])
         self._standby_error = error if isinstance(error, NotLeaderError) else None
         return error
 
-    async def _probe_controller(self, node: NodeConfig) -> NodeConfig | UnavailableError:
+    async def _probe_controller(self, node: NodeConfig, wait_seconds: float) -> NodeConfig | UnavailableError:
+        probe = ProbeLeader(self._object_store, wait_seconds)
         try:
-            identity = await self._pool.call(node.host, node.get_port("controller"), self._probe, PROBE_TIMEOUT_SECONDS)
+            identity = await self._pool.call(node.host, node.get_port("controller"), probe, PROBE_TIMEOUT_SECONDS)
         except UnavailableError as error:
             return error
         check_identity(self._identity, identity)

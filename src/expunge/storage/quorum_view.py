@@ -96,5 +96,5 @@ class QuorumView:
 def open_quorum_view(settings: ProcessSettings) -> QuorumView:
     path = Path(settings.node_directory).parent / QUORUM_FILE_NAME
     return QuorumView(
-        settings.get_initial_quorum(), path, reads_in_background=settings.role in ("grantor", "predictor")
+        settings.get_initial_quorum(), path, reads_in_background=settings.role in ("grantor", "predictor", "agent")
     )

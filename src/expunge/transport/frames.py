@@ -31,6 +31,8 @@ Body = list[bytes | memoryview]
 
 def encode_body(value: Any) -> Body:
     """Return the MessagePack of `value` in parts. If `value` or its last field is a memoryview, that is one part."""
+    if isinstance(value, msgspec.Raw):
+        return [memoryview(value)]
     if isinstance(value, memoryview):
         prefix, payload = b"", value
     elif (

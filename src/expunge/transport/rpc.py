@@ -469,6 +469,12 @@ class RpcPool:
         reply: Reply = _create_reply_decoder(request_type).decode(body)
         return reply
 
+    def close_connections(self, address: Address) -> None:
+        """Fail the calls to `address` that are in progress."""
+        for connection in self._open_connections:
+            if connection.route[:2] == address:
+                connection.close()
+
     def _start_watch(self, address: Address, connection: _ClientConnection) -> None:
         if address not in self._watches:
             self._watches[address] = asyncio.create_task(self._watch_peer(address, connection))

@@ -2,7 +2,7 @@
 
 import pytest
 
-from expunge.control.versions.activation import MAX_UNREADABLE_SECONDS
+from expunge.control.versions.predictors import MAX_UNREADABLE_SECONDS
 from tests.support.control import TICK_SECONDS, ControlDriver
 
 DEADLINE_SECONDS = 900

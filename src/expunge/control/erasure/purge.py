@@ -21,6 +21,8 @@ from expunge.protocol import PollSweep, ShardSnapshot, SweepView
 
 ROUND_INTERVAL_SECONDS = 0.5
 MIN_ROUND_INTERVAL_SECONDS = 0.1
+# A round costs the leader a poll and a view for each store, so a large cluster has no faster ones for a waiting purge.
+MAX_VIEWS_PER_SECOND = 400
 PIN_TIMEOUT_SECONDS = 60
 MAX_PINS = 256
 
@@ -107,7 +109,8 @@ class PurgeTracker:
     def start_round(self, now: float) -> bool:
         """Start a round if one is due. The caller then passes its view to `stage_view`."""
         is_awaited = bool(self.sweeping) and self.sweeping[-1].required_round > self.round
-        interval_seconds = MIN_ROUND_INTERVAL_SECONDS if is_awaited else ROUND_INTERVAL_SECONDS
+        min_seconds = max(MIN_ROUND_INTERVAL_SECONDS, len(self._membership.members) / MAX_VIEWS_PER_SECOND)
+        interval_seconds = min(min_seconds, ROUND_INTERVAL_SECONDS) if is_awaited else ROUND_INTERVAL_SECONDS
         if self._staged_view is not None or now < self._round_time + interval_seconds:
             return False
         self.round += 1
@@ -132,8 +135,8 @@ class PurgeTracker:
         member.sent_round = self.view.round
         known_round = request.known_round if request.known_term == self._leader_term else 0
         view = self._recent_views.find_delta(known_round) or self.view
-        if (disk_list := self._membership.encode_disk_list()) != request.disk_list:
-            view = replace(view, disk_list=disk_list)
+        if not self._membership.has_current_disk_list(request):
+            view = replace(view, disk_list=self._membership.encode_disk_list())
         previous_directories = self._membership.list_local_previous_directories(request.node)
         is_draining = request.disk_id in self._membership.draining_stores
         if not previous_directories and not is_draining:

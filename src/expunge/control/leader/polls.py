@@ -1,5 +1,7 @@
 """Replies to long polls. They are computed between iterations, from committed state."""
 
+import enum
+from collections.abc import Collection, Hashable
 from itertools import chain
 from typing import Any
 
@@ -7,10 +9,13 @@ import msgspec
 
 from expunge import protocol
 from expunge.catalog import EnsembleDefinition, is_plug_in
+from expunge.control.leader.poll_batches import BatchResult, PollPredictors, PollTrainers
 from expunge.control.machine import ControlMachine
 
+# These are applied in an iteration, and answered after its commit.
 POLL_TYPES = (
     protocol.PollJobs,
+    PollTrainers,
     protocol.PollSweep,
     protocol.PollErasureChanges,
     protocol.PollAudit,
@@ -18,9 +23,72 @@ POLL_TYPES = (
 )
 
 
+class Topic(enum.Enum):
+    """What a held poll waits for. The id of a trainer or of an erasure is a topic too."""
+
+    ITERATION = enum.auto()
+    SWEEP_VIEW = enum.auto()
+    ANY_ERASURE = enum.auto()
+    VERSIONS = enum.auto()
+
+
+def list_topics(request: protocol.Request[Any]) -> Collection[Hashable]:
+    match request:
+        case PollPredictors() | protocol.PollVersion():
+            return (Topic.VERSIONS,)
+        case PollTrainers():
+            return dict.fromkeys([poll.trainer_id for poll in request.polls])
+        case protocol.PollJobs():
+            return (request.trainer_id,)
+        case protocol.PollSweep():
+            return (Topic.SWEEP_VIEW,)
+        case protocol.PollErasureChanges():
+            return (Topic.ANY_ERASURE,) if request.ids is None else request.ids
+    return (Topic.ITERATION,)
+
+
+class TopicTracker:
+    """Each method returns the topics that have changed since its last call."""
+
+    def __init__(self, machine: ControlMachine) -> None:
+        self._machine = machine
+        self._view: protocol.SweepView | None = None
+        self._feed_cursor = 0
+        self._reply_state: object = None
+
+    def take_iteration_topics(self) -> list[Hashable]:
+        machine = self._machine
+        topics: list[Hashable] = [Topic.ITERATION, *sorted(machine.trainers.changed_trainer_ids)]
+        machine.trainers.changed_trainer_ids.clear()
+        if machine.purge.view is not self._view:
+            topics.append(Topic.SWEEP_VIEW)
+        if (cursor := machine.erasures.get_feed_cursor()) != self._feed_cursor:
+            # If the feed has dropped some of these changes, the polls that name erasures learn that when they expire.
+            topics += [Topic.ANY_ERASURE, *(item.id for item in machine.erasures.read_feed(self._feed_cursor) or ())]
+        self._view, self._feed_cursor = machine.purge.view, cursor
+        return topics
+
+    def take_serving_topics(self) -> list[Hashable]:
+        old_state, self._reply_state = self._reply_state, self._machine.activation.get_reply_state()
+        return [] if old_state == self._reply_state else [Topic.VERSIONS]
+
+
+def apply_poll(machine: ControlMachine, request: protocol.Request[Any]) -> None:
+    for poll in request.polls if isinstance(request, PollTrainers) else (request,):
+        machine.handle_request(poll)
+
+
 def answer_poll(machine: ControlMachine, request: protocol.Request[Any], is_expired: bool, now: float) -> Any:
     """Return the reply to `request`, or None if nothing has changed. An expired poll gets a reply where one exists."""
     match request:
+        case PollPredictors():
+            updates = [_answer_predictor(machine, poll, is_expired, now) for poll in request.polls]
+            return release_batch(machine, request, now, updates) if is_expired or any(updates) else None
+        case PollTrainers():
+            assignments = [_answer_trainer(machine, poll, is_expired, now) for poll in request.polls]
+            return release_batch(machine, request, now, assignments) if is_expired or any(assignments) else None
+        case protocol.PollVersion():
+            return _answer_predictor(machine, request, is_expired, now)
         case protocol.PollJobs():
             return _answer_trainer(machine, request, is_expired, now)
         case protocol.PollSweep():
@@ -40,16 +108,33 @@ def answer_poll(machine: ControlMachine, request: protocol.Request[Any], is_expi
     return None
 
 
+def release_batch(
+    machine: ControlMachine, batch: protocol.Request[Any], now: float, replies: list[Any] | None = None
+) -> BatchResult:
+    """Return the reply to a batch that is no longer held. Without `replies`, another has superseded it."""
+    for poll in batch.polls if isinstance(batch, PollPredictors) else ():
+        machine.predictors.record_reply(poll, now)
+    return BatchResult(replies or [])
+
+
+def _answer_predictor(
+    machine: ControlMachine, request: protocol.PollVersion, is_expired: bool, now: float
+) -> protocol.VersionUpdate | None:
+    nodes = machine.membership.list_changed_nodes(request.nodes_digest)
+    return machine.activation.answer_poll(request, nodes, is_expired, now)
+
+
 def _answer_gateway(
     machine: ControlMachine, request: protocol.PollErasureChanges, is_expired: bool
 ) -> protocol.ErasureChanges | None:
     # A cursor is valid only in its own term. None tells the gateway at once that it has missed changes.
     statuses = machine.erasures.read_feed(request.cursor) if request.leader_term == machine.leader_term else None
+    if statuses and (ids := request.ids) is not None:
+        statuses = [status for status in statuses if status.id in ids] if ids else []
     if statuses is not None and not statuses and not is_expired:
         return None
-    cursor, nodes = machine.erasures.get_feed_cursor(), machine.membership.list_storage_nodes()
-    polls = (predictor.poll for predictor in machine.predictors.list_serving())
-    worker_urls = tuple(sorted({poll.url for poll in polls if protocol.is_worker_name(poll.node_name)}))
+    cursor, nodes = machine.erasures.get_feed_cursor(), machine.membership.list_changed_nodes(request.nodes_digest)
+    worker_urls = machine.predictors.list_worker_urls()
     return protocol.ErasureChanges(machine.leader_term, cursor, statuses, nodes, worker_urls, machine.shards.catalog)
 
 
@@ -58,7 +143,7 @@ def _answer_trainer(
 ) -> protocol.JobAssignment | None:
     trainer = machine.trainers.trainers.get(request.trainer_id)
     if trainer is None and request.offers is None:
-        nodes = machine.membership.list_storage_nodes()
+        nodes = machine.membership.list_changed_nodes(request.nodes_digest)
         return protocol.JobAssignment(request.known_attempt_ids, [], nodes, requests_offers=True)
     jobs = trainer.list_jobs() if trainer else []
     attempt_ids = [job.attempt_id for job in jobs]
@@ -74,7 +159,7 @@ def _answer_trainer(
     return protocol.JobAssignment(
         attempt_ids,
         new_jobs,
-        machine.membership.list_storage_nodes(),
+        machine.membership.list_changed_nodes(request.nodes_digest),
         plug_in_ensemble_ids=tuple(ensemble.id for ensemble in plug_ins),
         unchecked_ensemble=_find_unchecked_ensemble(machine, plug_ins, request.trainer_id),
     )

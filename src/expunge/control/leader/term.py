@@ -20,7 +20,7 @@ Ordering requirements:
 
 import math
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Hashable, Iterable
 from dataclasses import dataclass
 from functools import partial
 from typing import Any, NamedTuple
@@ -30,8 +30,10 @@ from expunge.control import events
 from expunge.control.events import Caller, ClockReading, Command, Event, LedgerCommand, SendReply
 from expunge.control.leader.admission import ErasureAdmission
 from expunge.control.leader.archive_writer import ArchiveWriter
+from expunge.control.leader.held_polls import HeldPoll, HeldPolls
 from expunge.control.leader.history import HistoryOffloader
-from expunge.control.leader.polls import POLL_TYPES, answer_poll
+from expunge.control.leader.poll_batches import PollBatch, PollPredictors
+from expunge.control.leader.polls import POLL_TYPES, TopicTracker, answer_poll, apply_poll, list_topics, release_batch
 from expunge.control.machine import CommitWatermark, ControlMachine
 from expunge.errors import (
     CatalogChangedError,
@@ -77,21 +79,18 @@ class _PendingRequest:
     apply: Callable[[], Any]
     # If true, the iteration commits even without changes, which proves that the reply comes from the current leader.
     is_linearizable: bool = False
-    # A long poll is held after the commit until it has something to report, or until `expiry_time`.
-    poll: protocol.Request[Any] | None = None
-    expiry_time: float = math.inf
+    # A long poll is held after the commit until it has something to report, or expires.
+    poll: HeldPoll | None = None
     serving_poll: "_ServingPoll | None" = None
     # The reply is held until the committed version is served, so that the caller's next prediction reflects it.
     awaits_activation: bool = False
     # The reply is held until the ledger knows the commit, and the archive its change number.
     awaits_watermark: bool = False
     result: Any = None
-    # Set on a trainer's poll once it has had nothing to report.
-    idle_trainer_id: str | None = None
 
 
 class _ServingPoll(NamedTuple):
-    request: protocol.PollVersion | protocol.PollGrantor
+    request: protocol.PollGrantor
     caller: Caller
     arrival_time: float
 
@@ -114,6 +113,11 @@ class _Retry:
     command: LedgerCommand
 
 
+def _create_held_poll(request: protocol.Request[Any], caller: Caller, now: float) -> HeldPoll:
+    hold_seconds = request.hold_seconds if isinstance(request, PollBatch) else POLL_SECONDS
+    return HeldPoll(request, caller, now + hold_seconds, list_topics(request))
+
+
 class Leader:
     def __init__(self, machine: ControlMachine, key_fingerprint: bytes) -> None:
         self.machine = machine
@@ -124,8 +128,11 @@ class Leader:
         # A request is in these before its iteration, during the commit, and afterwards if it is a poll.
         self._queued_requests: list[_PendingRequest] = []
         self._applied_requests: list[_PendingRequest] = []
-        self._held_polls: list[_PendingRequest] = []
+        self._held_polls = HeldPolls()
+        # The polls of the predictors, and those of the grantors.
+        self._version_polls = HeldPolls()
         self._serving_polls: list[_ServingPoll] = []
+        self._topics = TopicTracker(machine)
         self._held_replies: deque[_HeldReply] = deque()
         self._unconfirmed_requests: deque[_UnconfirmedRequest] = deque()
         # Whether a serving poll has arrived since the last Tick, and since the start of the last iteration.
@@ -197,21 +204,27 @@ class Leader:
 
     def end_term(self) -> list[SendReply]:
         """Return a refusal for each unanswered request. The driver sends no more events."""
-        requests = self._queued_requests + self._applied_requests + self._held_polls
+        requests = self._queued_requests + self._applied_requests
         requests += (item.request for item in self._unconfirmed_requests)
         callers = [request.caller for request in requests] + self.admission.list_callers()
+        callers += self._held_polls.list_callers() + self._version_polls.list_callers()
         callers += [poll.caller for poll in self._serving_polls] + [held.reply.caller for held in self._held_replies]
         return [SendReply(caller, NotLeaderError("this controller has stopped leading")) for caller in callers]
 
     # Requests
 
     def _handle_request(self, request: protocol.Request[Any], caller: Caller, clock: ClockReading) -> None:
-        apply_request = partial(self.machine.handle_request, request)
+        now = clock.monotonic_time
         if isinstance(request, POLL_TYPES):
-            expiry_time = clock.monotonic_time + POLL_SECONDS
-            self._queue_request(_PendingRequest(caller, apply_request, poll=request, expiry_time=expiry_time))
-        elif isinstance(request, protocol.PollVersion | protocol.PollGrantor):
-            self._handle_serving_poll(_ServingPoll(request, caller, clock.monotonic_time))
+            apply_request = partial(apply_poll, self.machine, request)
+            self._queue_request(_PendingRequest(caller, apply_request, poll=_create_held_poll(request, caller, now)))
+        elif isinstance(request, PollPredictors | protocol.PollVersion):
+            for poll in request.polls if isinstance(request, PollPredictors) else (request,):
+                self.machine.predictors.record_poll(poll, now)
+            self._has_unanswered_poll = self._has_new_report = True
+            self._hold_poll(self._version_polls, _create_held_poll(request, caller, now), now)
+        elif isinstance(request, protocol.PollGrantor):
+            self._handle_serving_poll(_ServingPoll(request, caller, now))
         elif isinstance(request, protocol.SubmitErasures | protocol.OpenIngest) and self._is_full():
             # Clients must slow new work down. Other requests get UnavailableError, which LeaderClient retries.
             self._refuse_request(caller, OverloadedError)
@@ -224,6 +237,7 @@ class Leader:
             self._queue_request(_PendingRequest(caller, read_state, is_linearizable=True))
         else:
             changes_catalog = isinstance(request, CATALOG_REQUEST_TYPES)
+            apply_request = partial(self.machine.handle_request, request)
             pending = _PendingRequest(caller, apply_request, awaits_activation=changes_catalog)
             pending.awaits_watermark = changes_catalog or isinstance(request, protocol.CommitBatch)
             self._queue_request(pending)
@@ -231,7 +245,7 @@ class Leader:
     def _handle_serving_poll(self, poll: _ServingPoll) -> None:
         self.machine.record_serving_poll(poll.request, poll.arrival_time)
         self._has_unanswered_poll = self._has_new_report = True
-        if isinstance(poll.request, protocol.PollGrantor) and poll.request.is_linearizable:
+        if poll.request.is_linearizable:
             apply_request = partial(self.machine.handle_request, poll.request)
             self._queue_request(_PendingRequest(poll.caller, apply_request, is_linearizable=True, serving_poll=poll))
         else:
@@ -349,31 +363,28 @@ class Leader:
             elif request.poll is None or isinstance(request.result, ExpungeError):
                 self._commands.append(SendReply(request.caller, request.result))
             else:
-                self._held_polls.append(request)
+                self._hold_poll(self._held_polls, request.poll, now)
         self._applied_requests = []
-        changed_ids = self.machine.trainers.changed_trainer_ids
-        self._held_polls = [
-            request
-            for request in self._held_polls
-            # Most polls are those of trainers, and few of those change in one iteration.
-            if (request.idle_trainer_id and request.idle_trainer_id not in changed_ids and now < request.expiry_time)
-            or not self._answer_poll(request, now)
-        ]
-        changed_ids.clear()
+        self._answer_polls(self._held_polls, self._topics.take_iteration_topics(), now)
 
-    def _answer_poll(self, request: _PendingRequest, now: float) -> bool:
-        """Answer the poll if it has expired or has something to report, and return whether it was answered."""
-        assert request.poll is not None
-        is_expired = now >= request.expiry_time
-        try:
-            result = answer_poll(self.machine, request.poll, is_expired, now)
-        except UnavailableError as error:
-            result = error
-        if result is None and not is_expired:
-            request.idle_trainer_id = request.poll.trainer_id if isinstance(request.poll, protocol.PollJobs) else None
-            return False
-        self._commands.append(SendReply(request.caller, result))
-        return True
+    def _hold_poll(self, polls: HeldPolls, poll: HeldPoll, now: float) -> None:
+        if superseded := polls.add_poll(poll):
+            result: object = release_batch(self.machine, superseded.request, now)
+            if self.get_commit_seconds(now) > MAX_COMMIT_SECONDS:  # A reply would keep the agent from looking further.
+                result = NotLeaderError("this controller cannot commit to the metadata store")
+            self._commands.append(SendReply(superseded.caller, result))
+
+    def _answer_polls(self, polls: HeldPolls, changed_topics: Iterable[Hashable], now: float) -> None:
+        """Answer those of `polls` that have expired or have something to report."""
+        for poll in polls.take_due_polls(changed_topics, now):
+            is_expired = now >= poll.expiry_time
+            try:
+                result = answer_poll(self.machine, poll.request, is_expired, now)
+            except UnavailableError as error:
+                result = error
+            if result is not None or is_expired:
+                polls.remove_poll(poll)
+                self._commands.append(SendReply(poll.caller, result))
 
     # Predictors and grantors
 
@@ -385,18 +396,13 @@ class Leader:
         machine, held_replies = self.machine, self._held_replies
         machine.advance_serving(now)
         polls, self._serving_polls = self._serving_polls, []
-        nodes = machine.membership.list_storage_nodes() if polls else []
         for poll in polls:
             is_expired = now >= poll.arrival_time + POLL_SECONDS
-            update: protocol.VersionUpdate | protocol.GrantorUpdate | None
-            if isinstance(poll.request, protocol.PollVersion):
-                update = machine.activation.answer_poll(poll.request, nodes, is_expired, now)
-            else:
-                update = machine.grantors.answer_poll(poll.request, poll.arrival_time, is_expired)
-            if update is None:
+            if (update := machine.grantors.answer_poll(poll.request, poll.arrival_time, is_expired)) is None:
                 self._serving_polls.append(poll)
             else:
                 self._commands.append(SendReply(poll.caller, update))
+        self._answer_polls(self._version_polls, self._topics.take_serving_topics(), now)
         self.admission.answer_admitted_groups()
         while held_replies and (
             held_replies[0].version <= machine.activation.served_version or now >= held_replies[0].expiry_time

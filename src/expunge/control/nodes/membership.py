@@ -19,12 +19,14 @@ import hashlib
 import math
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
 from expunge.config import ClusterConfig, NodeConfig
+from expunge.control.state.deltas import compute_list_digest, compute_nodes_digest
 from expunge.control.state.write_batch import WriteBatch, load_values
 from expunge.errors import ForbiddenError, InvalidInputError, NotFoundError, StateChangedError, UnavailableError
 from expunge.protocol import PollSweep
@@ -62,6 +64,13 @@ class Member:
     # The last store that was refused because it has this member's name at another address.
     duplicate_node: NodeConfig | None = None
     duplicate_contact_time: float = -math.inf
+
+
+class _MemberLists(NamedTuple):
+    nodes: list[NodeConfig]
+    nodes_digest: bytes
+    disk_list: bytes
+    disk_list_digest: bytes
 
 
 def load_members(stored: Mapping[str, bytes]) -> list[MemberRecord]:
@@ -115,6 +124,8 @@ class Membership:
     ) -> None:
         self._write_batch = write_batch
         self._start_time = now
+        # None after a change of the members or the previous directories.
+        self._lists: _MemberLists | None = None
         self._removed_disk_ids = set(load_values(stored, _REMOVED_DISK_PREFIX, str))
         self._known_names = {node.name for node in cluster.nodes} | set(load_values(stored, _REMOVED_NAME_PREFIX, str))
         self.members = {record.node.name: Member(record) for record in load_members(stored)}
@@ -135,8 +146,13 @@ class Membership:
     # Responsibilities
 
     def list_storage_nodes(self) -> list[NodeConfig]:
-        """Return the nodes that hold copies."""
-        return [member.record.node for member in self.members.values()]
+        """Return the nodes that hold copies. It is the same list object until they change."""
+        return self._get_lists().nodes
+
+    def list_changed_nodes(self, nodes_digest: bytes) -> list[NodeConfig]:
+        """Return the nodes that hold copies, or none if `nodes_digest` is theirs."""
+        lists = self._get_lists()
+        return [] if nodes_digest == lists.nodes_digest else lists.nodes
 
     def list_required_sweepers(self) -> list[Member]:
         """Return the disks for which a purge waits. A previous directory never confirms a round."""
@@ -154,8 +170,21 @@ class Membership:
         return self.members.get(request.node.name)
 
     def encode_disk_list(self) -> bytes:
-        records = [*(member.record for member in self.members.values()), *self.previous_directories.values()]
-        return msgspec.json.encode([record for record in records if record.disk_id])
+        return self._get_lists().disk_list
+
+    def has_current_disk_list(self, request: PollSweep) -> bool:
+        lists = self._get_lists()
+        return request.disk_list_digest == lists.disk_list_digest or request.disk_list == lists.disk_list
+
+    def _get_lists(self) -> _MemberLists:
+        if self._lists is None:
+            records = [member.record for member in self.members.values()]
+            nodes = [record.node for record in records]
+            disks = msgspec.json.encode(
+                [item for item in (*records, *self.previous_directories.values()) if item.disk_id]
+            )
+            self._lists = _MemberLists(nodes, compute_nodes_digest(nodes), disks, compute_list_digest(disks))
+        return self._lists
 
     def count_removed_nodes(self) -> int:
         return len(self._removed_disk_ids)
@@ -182,6 +211,8 @@ class Membership:
             if member is not None and member.record.node != record.node:
                 self._check_member_has_stopped(member, record, now)
             if member is None or not member.record.disk_id:
+                if request.disk_list_digest:
+                    raise StateChangedError(f"the leader knows no disk of {record.node.name}, and needs its disk list")
                 self._merge_disk_list(record, request.disk_list)
             # The equality of nodes ignores their zones.
             if member is None or member.record != record or member.record.node.zone != record.node.zone:
@@ -217,6 +248,7 @@ class Membership:
             self._write_batch.save(_REMOVED_DISK_PREFIX + disk_id, disk_id)
             if not self._has_timed_out(member, now) and (member.report is None or member.report.may_hold_objects):
                 self._start_draining(member)
+        self._lists = None
         self._write_batch.save(_MEMBER_PREFIX + name, None)
 
     def remove_timed_out_draining_stores(self, now: float) -> None:
@@ -247,7 +279,7 @@ class Membership:
         self.add_listed_disks(records)
 
     def _save_previous_directory(self, record: MemberRecord) -> None:
-        self.previous_directories[record.get_directory_id()] = record
+        self.previous_directories[record.get_directory_id()], self._lists = record, None
         self._write_batch.save(_PREVIOUS_DIRECTORY_PREFIX + record.get_directory_id(), record)
 
     def _check_member_has_stopped(self, member: Member, sender: MemberRecord, now: float) -> None:
@@ -271,6 +303,7 @@ class Membership:
 
     def _save_member(self, record: MemberRecord) -> Member:
         self.members[record.node.name] = member = Member(record)
+        self._lists = None
         self._write_batch.save(_MEMBER_PREFIX + record.node.name, record)
         return member
 
@@ -285,6 +318,7 @@ class Membership:
 
     def _forget_directory(self, directory_id: str) -> None:
         if self.previous_directories.pop(directory_id, None):
+            self._lists = None
             self._write_batch.save(_PREVIOUS_DIRECTORY_PREFIX + directory_id, None)
 
 

@@ -4,11 +4,15 @@ At 1,024 shards a whole view is 170 KB and all pages are 90 KB. Sent to each of 
 would fill the leader's link.
 """
 
-from collections.abc import Callable, Mapping
+import hashlib
+import itertools
+from collections.abc import Callable, Mapping, Sequence
 from typing import Generic, TypeVar
 
+import msgspec
 from msgspec.structs import replace
 
+from expunge.config import NodeConfig
 from expunge.errors import InvariantError
 from expunge.formats import VoterPage
 from expunge.protocol import PageDelta, SweepDelta, SweepView, VersionUpdate
@@ -42,10 +46,28 @@ class DeltaLog(Generic[Value, Delta]):
         return self._deltas.get(base_number)
 
 
+def compute_list_digest(data: bytes) -> bytes:
+    """A poll states this in place of a list that its sender already has."""
+    return hashlib.blake2b(data, digest_size=16).digest()
+
+
+def compute_nodes_digest(nodes: Sequence[NodeConfig]) -> bytes:
+    return compute_list_digest(msgspec.msgpack.encode(nodes))
+
+
 def create_view_delta(base: SweepView, view: SweepView) -> SweepView:
-    changed_indexes = frozenset(shard.shard_index for shard in set(base.shards) ^ set(view.shards))
-    shards = [shard for shard in view.shards if shard.shard_index in changed_indexes]
-    return replace(view, shards=shards, delta=SweepDelta(base.round, changed_indexes))
+    # Most shards keep their position, and comparing them is several times faster than hashing them.
+    pairs = [pair for pair in itertools.zip_longest(base.shards, view.shards) if pair[0] != pair[1]]
+    changed_shards = {old for old, _ in pairs} ^ {new for _, new in pairs}
+    changed_indexes = frozenset(shard.shard_index for shard in changed_shards if shard)
+    old_batches = frozenset(base.batches)
+    return replace(
+        view,
+        shards=[shard for shard in view.shards if shard.shard_index in changed_indexes] if changed_indexes else [],
+        batches=[batch for batch in view.batches if batch not in old_batches],
+        nodes=[] if view.nodes is base.nodes else view.nodes,
+        delta=SweepDelta(base.round, changed_indexes, old_batches.difference(view.batches)),
+    )
 
 
 def apply_view_delta(base: SweepView, view: SweepView) -> SweepView:
@@ -55,7 +77,8 @@ def apply_view_delta(base: SweepView, view: SweepView) -> SweepView:
     if (base.leader_term, base.round) != (view.leader_term, view.delta.base_round):
         raise InvariantError(f"{base.leader_term=}, {base.round=}, but {view.leader_term=}, {view.delta.base_round=}")
     unchanged = [shard for shard in base.shards if shard.shard_index not in view.delta.changed_indexes]
-    return replace(view, shards=unchanged + view.shards, delta=None)
+    batches = [batch for batch in base.batches if batch not in view.delta.dropped_batches] + view.batches
+    return replace(view, shards=unchanged + view.shards, batches=batches, nodes=view.nodes or base.nodes, delta=None)
 
 
 def create_page_deltas(base: Pages, pages: Pages) -> dict[int, PageDelta]:

@@ -10,120 +10,25 @@ progress, so a slow metadata store delays no activation.
 """
 
 import math
-from collections import Counter
-from dataclasses import dataclass, field
 from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from expunge.catalog import DEFAULT_ENSEMBLE_ID, get_ensemble_id
 from expunge.config import NodeConfig
 from expunge.control.quorum.lease import NO_VERSION
 from expunge.control.state.deltas import DeltaLog, Pages, create_page_deltas
+from expunge.control.versions.predictors import PREDICTOR_TIMEOUT_SECONDS, holds_version
+from expunge.control.versions.predictors import PredictorRegistry as PredictorRegistry
 from expunge.formats import ObjectReference, VersionHeader, Voter, parse_shard_group
 from expunge.protocol import PollVersion, VersionUpdate
 
-# A predictor that has not polled for this long is forgotten. A new leader has heard from all the others by then.
-PREDICTOR_TIMEOUT_SECONDS = 2
-# A predictor polls again as soon as it has a reply. It is unresponsive if it has not done so after this time.
-NEXT_POLL_TIMEOUT_SECONDS = 0.25
 # A later version replaces an offer after this time, because it may lack the model that nobody can read. The time
 # doubles with each replacement, because the loads may only be slow.
 MIN_OFFER_SECONDS = 0.25
 MAX_OFFER_SECONDS = 16
 # A replaced offer can still be activated while it is one of this many.
 MAX_OFFER_COUNT = 3
-# A model counts as lost once a predictor has refused requests for this long because it cannot read models.
-MAX_UNREADABLE_SECONDS = 10
-
-
-@dataclass(slots=True)
-class Predictor:
-    # The newest poll.
-    poll: PollVersion
-    contact_time: float
-    is_poll_held: bool = True
-    # Since when it has refused requests and reported unreadable models.
-    unreadable_since: float = math.inf
-    # The object groups of the keys that `take_blocking_keys` has returned for it since it last served.
-    reported_groups: set[str] = field(default_factory=set)
-
-    @property
-    def is_serving(self) -> bool:
-        return self.poll.has_lease
-
-    def holds_version(self, version: int) -> bool:
-        return self.poll.applied_version >= version or version in self.poll.loaded_versions
-
-
-class PredictorRegistry:
-    """The predictors that poll this leader. The grantors, and not this list, know who holds a lease."""
-
-    def __init__(self) -> None:
-        self._predictors: dict[str, Predictor] = {}
-
-    def record_poll(self, request: PollVersion, now: float) -> None:
-        known = self._predictors.get(request.predictor_id)
-        if known is None or request.number >= known.poll.number:
-            predictor = self._predictors[request.predictor_id] = Predictor(request, now)
-            if known is not None and (request.stop_reason or not request.has_lease):
-                predictor.reported_groups = known.reported_groups
-                if request.unreadable_keys:
-                    predictor.unreadable_since = min(known.unreadable_since, now)
-
-    def record_reply(self, request: PollVersion, now: float) -> None:
-        if (predictor := self._predictors.get(request.predictor_id)) and predictor.poll is request:
-            predictor.contact_time, predictor.is_poll_held = now, False
-
-    def release_predictor(self, predictor_id: str) -> None:
-        self._predictors.pop(predictor_id, None)
-
-    def remove_timed_out_predictors(self, now: float) -> None:
-        self._predictors = {
-            key: predictor
-            for key, predictor in self._predictors.items()
-            if predictor.is_poll_held or now < predictor.contact_time + PREDICTOR_TIMEOUT_SECONDS
-        }
-
-    def list_predictors(self) -> list[Predictor]:
-        return list(self._predictors.values())
-
-    def list_serving(self) -> list[Predictor]:
-        """One that is starting, or has lost its lease, delays neither a commit nor an activation."""
-        return [predictor for predictor in self._predictors.values() if predictor.is_serving]
-
-    def list_responsive(self, now: float) -> list[Predictor]:
-        return [
-            predictor
-            for predictor in self._predictors.values()
-            if predictor.is_poll_held or now <= predictor.contact_time + NEXT_POLL_TIMEOUT_SECONDS
-        ]
-
-    def list_unreadable_keys(self, now: float) -> list[str]:
-        """Return the models that so many predictors cannot read that no version with one of them can become active."""
-        predictors = self.list_responsive(now)
-        counts = Counter(key for predictor in predictors for key in predictor.poll.unreadable_keys)
-        return [key for key, count in counts.items() if 2 * count > len(predictors)]
-
-    def is_majority_blocked(self, now: float) -> bool:
-        """Return whether unreadable models have stopped most predictors for MAX_UNREADABLE_SECONDS."""
-        predictors = self.list_responsive(now)
-        return 2 * sum(now >= item.unreadable_since + MAX_UNREADABLE_SECONDS for item in predictors) > len(predictors)
-
-    def take_blocking_keys(self, now: float) -> set[str]:
-        """Return the unreadable models that have stopped any predictor for MAX_UNREADABLE_SECONDS.
-
-        Each shard is returned once for each outage of a predictor, because the fault may be the predictor's own.
-        """
-        keys = set()
-        for predictor in self._predictors.values():
-            if now >= predictor.unreadable_since + MAX_UNREADABLE_SECONDS:
-                for key in predictor.poll.unreadable_keys:
-                    if (group := key.partition("/")[0]) not in predictor.reported_groups:
-                        predictor.reported_groups.add(group)
-                        keys.add(key)
-        return keys
-
-    def get_prediction_rate(self) -> float:
-        return round(math.fsum(item.poll.predictions_per_second for item in self._predictors.values()), 1)
 
 
 class VersionSnapshot(NamedTuple):
@@ -164,6 +69,9 @@ class VersionActivator:
         self.served_version = 0.0 if expected_predictor_count else math.inf
         # The highest version that a predictor has applied in this term. It stays if the predictors stop polling.
         self.applied_version = 0
+        # The replies since the last change of `get_reply_state`, by everything else that they depend on.
+        self._replies: dict[tuple[object, ...], VersionUpdate] = {}
+        self._reply_state: object = None
 
     @property
     def active_version(self) -> int:
@@ -183,8 +91,8 @@ class VersionActivator:
 
     def advance_versions(self, due_version: int, now: float) -> None:
         """`due_version` enforces an erasure that is near its deadline, so it must become active whoever holds it."""
-        predictors = self._predictors.list_serving()
-        predictor_count = max(len(predictors), self._expected_predictor_count * (now < self._discovery_end_time))
+        expected_count = self._expected_predictor_count * (now < self._discovery_end_time)
+        predictor_count = max(self._predictors.serving_count, expected_count)
         if self._committed.version > self._offer.version and (
             now >= self._offer_end_time or self._is_offer_unreadable(now)
         ):
@@ -193,17 +101,17 @@ class VersionActivator:
             self._offer_committed_version(now)
             self._activate_version(self._committed, now)
         for offer in reversed(self._open_offers):
-            if self.is_version_loaded(offer.version, predictors, predictor_count):
+            if self.is_version_loaded(offer.version, predictor_count):
                 self._activate_version(offer, now)
                 break
         # A predictor that has outlived an earlier cluster may state a higher version than this one has.
-        applied_versions = (item.poll.applied_version for item in predictors)
+        applied_versions = self._predictors.list_applied_versions()
         served_version = max((item for item in applied_versions if item <= self._committed.version), default=0)
         self.applied_version = max(self.applied_version, served_version)
         self.served_version = served_version if predictor_count else math.inf
 
-    def is_version_loaded(self, version: int, predictors: list[Predictor], predictor_count: int) -> bool:
-        return 2 * sum(predictor.holds_version(version) for predictor in predictors) >= predictor_count
+    def is_version_loaded(self, version: int, predictor_count: int) -> bool:
+        return 2 * self._predictors.count_holders(version) >= predictor_count
 
     def _is_offer_unreadable(self, now: float) -> bool:
         """A predictor holds a version without its unpromoted ensembles, so their models do not count."""
@@ -244,6 +152,11 @@ class VersionActivator:
         }
         return list(models)
 
+    def get_reply_state(self) -> object:
+        """Until this value changes, a poll without a reply gets one only by expiring."""
+        is_announced = self._offer is self._committed
+        return self._active.version, self._offer.version, self.announcement.prefetch_number if is_announced else None
+
     def answer_poll(
         self, request: PollVersion, nodes: list[NodeConfig], is_expired: bool, now: float
     ) -> VersionUpdate | None:
@@ -253,26 +166,34 @@ class VersionActivator:
         or abandoned a replaced offer, so it gets all pages of that when it becomes active.
         """
         is_starting = request.applied_version == NO_VERSION and not request.unreadable_keys
-        needs_active = request.known_version < self.active_version or (is_starting and self._active is not _NO_SNAPSHOT)
-        is_skipped = request.known_active_version < self.active_version < request.known_version
-        is_skipped = is_skipped and not Predictor(request, now).holds_version(self.active_version)
+        active_version, known_version = self._active.version, request.known_version
+        needs_active = known_version < active_version or (is_starting and self._active is not _NO_SNAPSHOT)
+        is_skipped = request.known_active_version < active_version < known_version
+        is_skipped = is_skipped and not holds_version(request, active_version)
         snapshot = self._active if needs_active or is_skipped else self._offer
-        announcement = self.announcement
-        if snapshot is not self._committed or announcement.prefetch_number == request.known_prefetch_number:
-            announcement = Announcement(request.known_prefetch_number, {})
+        prefetch_number, version = request.known_prefetch_number, snapshot.header.version
+        is_announced = snapshot is self._committed and self.announcement.prefetch_number != prefetch_number
+        if is_announced:
+            prefetch_number = self.announcement.prefetch_number
         has_changes = (
-            snapshot.version > request.known_version
-            or self.active_version > request.known_active_version
-            or announcement.prefetch_number > request.known_prefetch_number
+            version > known_version
+            or active_version > request.known_active_version
+            or prefetch_number > request.known_prefetch_number
         )
         if not has_changes and not is_expired:
             return None
         self._predictors.record_reply(request, now)
-        deltas = self._page_log.find_delta(request.known_version) if snapshot is self._offer else None
-        page_versions = snapshot.header.page_versions
-        changed_indexes = [
-            index for index in snapshot.pages if page_versions[index] > request.known_version or is_skipped
-        ]
-        pages = {index: snapshot.pages[index] for index in changed_indexes} if deltas is None else {}
-        prefetch_number, voters = announcement
-        return VersionUpdate(snapshot.header, pages, prefetch_number, nodes, voters, deltas or {}, self.active_version)
+        if (state := self.get_reply_state()) != self._reply_state:
+            self._reply_state, self._replies = state, {}
+        key = (version, known_version, is_skipped, is_announced, prefetch_number, bool(nodes))
+        if (update := self._replies.get(key)) is None or (nodes and update.nodes is not nodes):
+            deltas = self._page_log.find_delta(known_version) if snapshot is self._offer else None
+            page_versions = snapshot.header.page_versions
+            changed_indexes = (index for index in snapshot.pages if page_versions[index] > known_version or is_skipped)
+            pages = {index: snapshot.pages[index] for index in changed_indexes} if deltas is None else {}
+            # The checksums are those of the stored pages.
+            header = replace(snapshot.header, page_checksums={})
+            voters = self.announcement.voters if is_announced else {}
+            update = VersionUpdate(header, pages, prefetch_number, nodes, voters, deltas or {}, active_version)
+            self._replies[key] = update
+        return update

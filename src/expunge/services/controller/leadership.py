@@ -31,8 +31,10 @@ from expunge.services.controller.archive_probe import wait_for_local_archive_fai
 from expunge.services.controller.ledger_commands import execute_ledger_command
 from expunge.services.controller.quorum_driver import QuorumDriver
 from expunge.services.controller.quorum_probe import QuorumProbe
+from expunge.services.controller.reply_encoder import ReplyEncoder
 from expunge.services.controller.rollback_guard import RollbackGuard
 from expunge.services.identity import create_identity
+from expunge.services.pacing import Pacer
 from expunge.services.shared_reads import SharedReads
 from expunge.storage.ledger.client import Ledger
 from expunge.storage.metadata.commit_log import CommitLog, LeadershipLostError
@@ -40,6 +42,10 @@ from expunge.storage.metadata.commit_log import CommitLog, LeadershipLostError
 Result = TypeVar("Result")
 
 TICK_SECONDS = 0.02
+# Every node causes iterations, and each has a fixed cost, mostly that of its commit. Beyond a burst that covers one
+# acknowledgment, they are therefore this far apart for each node (journal/decisions/node-agent.md).
+TICK_INTERVAL_SECONDS_PER_NODE = 50e-6
+TICK_BURST_COUNT = 32
 COMPACTION_INTERVAL_SECONDS = 5
 SAMPLE_INTERVAL_SECONDS = 1
 # If a standby has not called for this long, or a commit has taken this long, the commits must show who leads.
@@ -86,6 +92,7 @@ class Leadership:
             machine.versions.start_version(reservation.first_version, set())
         machine.erasures.adopt_archived_times(guard.archived_statuses)
         self.leader = Leader(machine, create_identity(settings).key_fingerprint)
+        self._encoder = ReplyEncoder(lambda: quorum_driver.incarnation, lambda: len(machine.membership.members))
         self._monitor = ActivityMonitor(machine)
         self._commit_durations: deque[float] = deque([0.0], maxlen=201)
         # By node name, when each standby last said that it hears from this leader.
@@ -113,7 +120,7 @@ class Leadership:
             for task in self._tasks:
                 task.cancel()
             for reply in self.leader.end_term():
-                _send_reply(reply)
+                self._send_reply(reply)
             await asyncio.gather(*self._tasks, return_exceptions=True)
 
     def step_down(self, error: ExpungeError) -> None:
@@ -172,7 +179,7 @@ class Leadership:
         for command in self.leader.handle_event(event, clock):
             match command:
                 case events.SendReply():
-                    _send_reply(command)
+                    self._send_reply(command)
                 case events.Commit():
                     self._start_task(self._commit_changes(command))
                 case events.StepDown():
@@ -197,9 +204,13 @@ class Leadership:
         self._handle_event(await self._archive.execute_command(command))
 
     async def _send_ticks(self) -> None:
+        pacer = Pacer(TICK_BURST_COUNT)
         while True:
             timer = asyncio.get_running_loop().call_later(TICK_SECONDS, self._tick_due.set)
             await self._tick_due.wait()
+            interval_seconds = len(self.leader.machine.membership.members) * TICK_INTERVAL_SECONDS_PER_NODE
+            if delay_seconds := pacer.reserve_start(min(interval_seconds, TICK_SECONDS), time.monotonic()):
+                await asyncio.sleep(delay_seconds)
             self._tick_due.clear()
             timer.cancel()
             needs_heartbeats = not self._are_standbys_watching()
@@ -278,12 +289,11 @@ class Leadership:
         if not self._term_end.done():
             self._term_end.set_exception(error)
 
-
-def _send_reply(reply: events.SendReply) -> None:
-    future: asyncio.Future[Any] = reply.caller
-    if future.done():
-        return  # The RPC server has closed, and cancelled it.
-    if isinstance(reply.result, ExpungeError):
-        future.set_exception(reply.result)
-    else:
-        future.set_result(reply.result)
+    def _send_reply(self, reply: events.SendReply) -> None:
+        future: asyncio.Future[Any] = reply.caller
+        if future.done():
+            return  # The RPC server has closed, and cancelled it.
+        if isinstance(reply.result, ExpungeError):
+            future.set_exception(reply.result)
+        else:
+            future.set_result(self._encoder.prepare_reply(reply.result))

@@ -15,6 +15,7 @@ import msgspec
 
 from expunge import formats, protocol
 from expunge.config import ProcessSettings
+from expunge.control.leader.poll_batches import PollPredictors, PollTrainers
 from expunge.control.leader.term import MAX_COMMIT_SECONDS
 from expunge.errors import ClusterReplacedError, ExpungeError, NotLeaderError, RolledBackError, UnavailableError
 from expunge.services.clock import follow_hardware_clock
@@ -79,6 +80,7 @@ class Controller:
         self._standby = self._create_standby()
         self._log: CommitLog | None = None
         self._leadership: Leadership | None = None
+        self._is_leading = asyncio.Event()
         self._guard = RollbackGuard(settings, pool, self._store, self._ledger)
         self._pauses = PauseDetector()
         self._replacements = ReplacementMonitor(
@@ -98,13 +100,13 @@ class Controller:
         unchecked_seconds = self._pauses.get_unchecked_seconds()
         return msgspec.structs.replace(update, cluster_id=self._cluster_id, unchecked_seconds=unchecked_seconds)
 
-    async def answer_store(self, request: protocol.PollSweep) -> protocol.SweepView:
-        view: protocol.SweepView = await self.handle_request(request)
-        return msgspec.structs.replace(view, incarnation=self._quorum_driver.incarnation)
-
     async def answer_probe(self, request: protocol.ProbeLeader) -> formats.ClusterIdentity:
         if request.object_store not in (None, self._object_store):
             raise self._create_refusal(f"uses the object store {self._object_store}, not {request.object_store}")
+        if request.wait_seconds and self._leadership is None and self._refusal is None:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(request.wait_seconds):
+                    await self._is_leading.wait()
         if self._get_leadership().leader.get_commit_seconds(time.monotonic()) > MAX_COMMIT_SECONDS:
             raise self._create_refusal("cannot commit to the metadata store")
         return self._identity
@@ -147,6 +149,7 @@ class Controller:
                 logger.info("standing by", extra={"reason": str(errors.exceptions[0])})
             finally:
                 self._leadership = None
+                self._is_leading.clear()
             await asyncio.sleep(POLL_SECONDS)
 
     async def watch_claims(self) -> None:
@@ -183,6 +186,7 @@ class Controller:
         self._leadership = Leadership(
             self._settings, self._log, state, self._ledger, self.probe, self._guard, self._quorum_driver
         )
+        self._is_leading.set()
         logger.info("leading", extra={"leader_term": self._log.position.commit_number})
         await self._leadership.run_term()
 
@@ -274,7 +278,7 @@ async def run_controller(settings: ProcessSettings, stop: asyncio.Event) -> None
         if request_type.__module__ == protocol.__name__
     }
     handlers[protocol.ProbeLeader] = controller.answer_probe
-    handlers[protocol.PollSweep] = controller.answer_store
+    handlers[PollTrainers] = handlers[PollPredictors] = controller.handle_request
     handlers[protocol.PollGrantor] = controller.answer_grantor
     handlers[VerifyArchiveAccess] = ArchiveVerifier(settings).verify_access
     handlers[ProbeArchiveWrite] = partial(probe_archive_write, settings)

@@ -13,9 +13,10 @@ from msgspec.structs import replace
 from expunge.catalog import Catalog
 from expunge.errors import CatalogChangedError, ClusterReplacedError, NotFoundError, OverloadedError, UnavailableError
 from expunge.formats import ERASURE_ID_BYTES, ERASURE_STATES, ErasureState, ErasureStatus
-from expunge.protocol import GetErasures, PollErasureChanges, SubmitErasures
+from expunge.protocol import GetErasures, SubmitErasures
 from expunge.services.gateway.connection_limits import get_connection_limits
 from expunge.services.gateway.context import GatewayContext
+from expunge.services.gateway.erasure_feed import ErasureFeed
 from expunge.services.gateway.erasure_requests import ErasureTargets, create_requests
 from expunge.services.gateway.grouping import GroupQueue
 
@@ -51,6 +52,7 @@ class ErasureService:
     def __init__(self, context: GatewayContext) -> None:
         self._context = context
         self._waiters: dict[str, set[_Waiter]] = {}
+        self._feed = ErasureFeed(context.leader, self._waiters)
         # The requests that may hold their connections until an erasure reaches a state.
         self._waiter_count = 0
         self._max_waiter_count = get_connection_limits().max_waiting_count
@@ -91,18 +93,19 @@ class ErasureService:
             return await self._wait_for_state(waiter, timeout_seconds, wait_for_disconnect)
 
     async def follow_changes(self) -> None:
-        leader_term = cursor = 0
+        has_missed_changes = False
         while True:
             try:
-                changes = await self._context.leader.call(PollErasureChanges(leader_term, cursor))
+                changes = await self._feed.poll_changes()
                 self._leader_contact_time = time.monotonic()
-                self._context.nodes = changes.nodes
+                self._context.nodes = changes.nodes or self._context.nodes
                 self._context.catalog = changes.catalog
                 self._context.worker_predictor_urls = changes.worker_predictor_urls
-                if changes.statuses is None:
-                    await self._look_up_group(list(self._waiters))
+                has_missed_changes |= changes.statuses is None
                 self._publish_statuses(changes.statuses or ())
-                leader_term, cursor = changes.leader_term, changes.cursor
+                if has_missed_changes:
+                    await self._look_up_group(list(self._waiters))
+                    has_missed_changes = False
             except ClusterReplacedError as error:
                 self._refuse_waiters(error)
             except (UnavailableError, OverloadedError):
@@ -140,6 +143,8 @@ class ErasureService:
         """Call this before asking the leader, so that no change falls between its reply and the feed."""
         if not waiter.is_released:
             waiter.erasure_id = erasure_id
+            if erasure_id not in self._waiters:
+                self._feed.report_new_id()
             self._waiters.setdefault(erasure_id, set()).add(waiter)
 
     async def _wait_for_state(

@@ -7,14 +7,17 @@ import asyncio
 import contextlib
 import logging
 import math
+import time
 from collections.abc import Awaitable
 
 from expunge.config import NodeConfig, ProcessSettings
 from expunge.control.quorum.grantor import Grantor, LeaseReply, RenewLease
 from expunge.errors import ArchiveUnreadableError, ExpungeError, RolledBackError, UnavailableError
-from expunge.protocol import GrantorReport, GrantorUpdate, PollGrantor, Request
+from expunge.protocol import GrantorReport, GrantorUpdate, PollGrantor, Reply, Request
 from expunge.services.clock import LEASE_CLOCK, follow_hardware_clock, read_clock
+from expunge.services.grantor.client import RenewLeases
 from expunge.services.leader_client import LeaderCaller, LeaderClient
+from expunge.services.pacing import MIN_DELAY_SECONDS
 from expunge.services.pauses import PauseDetector
 from expunge.services.store.concurrency import run_until_stopped
 from expunge.storage.quorum_view import QuorumView, open_quorum_view
@@ -30,12 +33,22 @@ RELAY_DELAY_SECONDS = 1
 RELAY_INTERVAL_SECONDS = 0.25
 RELAY_TIMEOUT_SECONDS = 2
 URGENT_PAUSE_SHARE = 0.25
+# The time between two reports, over the CPU time of one.
+REPORT_PAUSE_RATIO = 10
+MAX_REPORT_PAUSE_SECONDS = 0.005
 
 
 class RelayGrantorPoll(Request[GrantorUpdate], frozen=True):
     """A grantor of a later generation than that of `poll` forwards it, and returns the leader's reply unchanged."""
 
     poll: PollGrantor
+
+
+def _create_done_future(result: Reply) -> asyncio.Future[Reply]:
+    """A handler that returns a future costs no task."""
+    future: asyncio.Future[Reply] = asyncio.get_running_loop().create_future()
+    future.set_result(result)
+    return future
 
 
 class GrantorService:
@@ -53,8 +66,21 @@ class GrantorService:
 
     def renew_lease(self, request: RenewLease) -> asyncio.Future[LeaseReply]:
         self._count_pauses()
-        reply: asyncio.Future[LeaseReply] = asyncio.get_running_loop().create_future()
-        reply.set_result(self._grantor.renew_lease(request, read_clock(), self._pauses.get_unchecked_seconds()))
+        return _create_done_future(self._renew_lease(request, read_clock(), self._pauses.get_unchecked_seconds()))
+
+    def renew_leases(self, batch: RenewLeases) -> asyncio.Future[list[LeaseReply | None]]:
+        self._count_pauses()
+        now, unchecked_seconds = read_clock(), self._pauses.get_unchecked_seconds()
+        replies: list[LeaseReply | None] = []
+        for request in batch.requests:
+            try:
+                replies.append(self._renew_lease(request, now, unchecked_seconds))
+            except UnavailableError:
+                replies.append(None)
+        return _create_done_future(replies)
+
+    def _renew_lease(self, request: RenewLease, now: float, unchecked_seconds: float) -> LeaseReply:
+        reply = self._grantor.renew_lease(request, now, unchecked_seconds)
         if request.confirmed_version > self._report.enforced_version < self._grantor.min_version:
             self._may_have_changed.set()
         return reply
@@ -72,13 +98,18 @@ class GrantorService:
             tasks.create_task(self._pauses.follow_clock())
             tasks.create_task(self._poll_after_pauses(tasks))
             tasks.create_task(self._poll_leader(self._poller_number))
+            report_seconds = 0.0
             while True:
+                # A report visits every grant, and each predictor's confirmation asks for one.
+                if (pause_seconds := REPORT_PAUSE_RATIO * report_seconds) >= MIN_DELAY_SECONDS:
+                    await asyncio.sleep(min(pause_seconds, MAX_REPORT_PAUSE_SECONDS))
                 self._may_have_changed.clear()
-                now = read_clock()
+                now, start_seconds = read_clock(), time.thread_time()
                 if (report := self._grantor.create_report(now)) != self._report:
                     self._report, self._poller_number = report, self._poller_number + 1
                     tasks.create_task(self._poll_leader(self._poller_number))
                 delay_seconds = self._grantor.find_next_report_time(now) - now
+                report_seconds = time.thread_time() - start_seconds
                 with contextlib.suppress(TimeoutError):
                     async with asyncio.timeout(None if delay_seconds == math.inf else max(delay_seconds, 0.001)):
                         await self._may_have_changed.wait()
@@ -153,6 +184,7 @@ async def run_grantor(settings: ProcessSettings, stop: asyncio.Event) -> None:
         config.cluster.tls,
         {
             RenewLease: lambda request: service.renew_lease(request),
+            RenewLeases: lambda request: service.renew_leases(request),
             RelayGrantorPoll: lambda request: service.relay_poll(request),
         },
     )

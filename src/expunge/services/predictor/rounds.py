@@ -4,18 +4,23 @@ import asyncio
 import functools
 import logging
 import math
+import time
 from collections.abc import Callable
 
 from expunge.control.quorum.grantor import LeaseReply
 from expunge.control.quorum.lease import Lease, Round
+from expunge.services.agent.client import AgentGrantorClient
 from expunge.services.clock import LEASE_CLOCK, read_clock, read_lease_clock
-from expunge.services.grantor.client import GrantorCaller
+from expunge.services.grantor.client import MAX_CLUSTER_ROUNDS_PER_SECOND, GrantorCaller
 from expunge.services.predictor.versions import VersionLoader
 
 logger = logging.getLogger(__name__)
 
 MIN_ROUND_INTERVAL_SECONDS = 0.002
-MAX_CLUSTER_ROUNDS_PER_SECOND = 5000
+# With fewer predictors, the grantors answer each one's own rounds about as soon as an agent would.
+MIN_BATCHED_PREDICTOR_COUNT = 64
+# A shorter lease could end before its holder has noticed that the agent is paused.
+MIN_BATCHED_LEASE_SECONDS = 2
 # An unanswered round is followed by another after this delay, which doubles with each one in a row.
 MIN_HEDGE_DELAY_SECONDS = 0.01
 MAX_HEDGE_DELAY_SECONDS = 0.2
@@ -34,7 +39,9 @@ class RoundRunner:
     Every other round calls all grantors.
     """
 
-    def __init__(self, lease: Lease, loader: VersionLoader, grantors: GrantorCaller) -> None:
+    def __init__(
+        self, lease: Lease, loader: VersionLoader, grantors: GrantorCaller, agent: AgentGrantorClient | None = None
+    ) -> None:
         # Called when a majority has answered a round.
         self.finish_listeners: list[Callable[[], None]] = []
         # Called when the predictor gains or loses its lease, and when `stop_reason` changes.
@@ -45,10 +52,13 @@ class RoundRunner:
         self._lease = lease
         self._loader = loader
         self._grantors = grantors
+        self._agent = agent
+        # `agent`, if the cluster is large enough for it.
+        self._batching_agent: AgentGrantorClient | None = None
         self._calls: set[asyncio.Task[None]] = set()
         self._min_interval_seconds = MIN_ROUND_INTERVAL_SECONDS
         self._requested_number = self._finished_number = 0
-        self._last_start_time = self._last_renewal_time = -math.inf
+        self._last_start_time = self._last_renewal_time = self._next_request_time = -math.inf
         self._hedge_seconds = MIN_HEDGE_DELAY_SECONDS
         self._majority_names: list[str] | None = None
         # The confirmed and the proposed version of the last round.
@@ -64,9 +74,13 @@ class RoundRunner:
         self._clock_step_deadline = -math.inf
         loader.progress_listeners.append(self.report_progress)
 
-    def set_predictor_count(self, predictor_count: int) -> None:
-        """Limit this process to its share of the cluster's round rate."""
-        self._min_interval_seconds = max(MIN_ROUND_INTERVAL_SECONDS, predictor_count / MAX_CLUSTER_ROUNDS_PER_SECOND)
+    def set_cluster_size(self, node_count: int, predictors_per_node: int) -> None:
+        """Limit this process to its share of the cluster's round rate. An agent sends a node's rounds as one."""
+        is_large = predictors_per_node > 1 and node_count * predictors_per_node >= MIN_BATCHED_PREDICTOR_COUNT
+        is_batched = is_large and self._lease.lease_seconds >= MIN_BATCHED_LEASE_SECONDS
+        self._batching_agent = self._agent if is_batched else None
+        sender_count = node_count * (1 if self._batching_agent else predictors_per_node)
+        self._min_interval_seconds = max(MIN_ROUND_INTERVAL_SECONDS, sender_count / MAX_CLUSTER_ROUNDS_PER_SECOND)
 
     def start_renewals(self) -> None:
         self._is_running = True
@@ -116,7 +130,7 @@ class RoundRunner:
             if is_unanswered:
                 due_time = self._last_start_time + max(self._min_interval_seconds, self._hedge_seconds)
             elif self._requested_number > self._finished_number:
-                due_time = min(due_time, self._last_start_time + self._min_interval_seconds)
+                due_time = min(due_time, self._next_request_time)
             if now < due_time:
                 self._set_timer(due_time, now)
                 return
@@ -142,14 +156,23 @@ class RoundRunner:
         round_ = self._lease.start_round(self._loader.get_confirmed_version(), now)
         self._sent_versions = (round_.request.confirmed_version, round_.request.proposed_version)
         node_names = None if calls_all else self._majority_names
-        self._last_start_time = now
+        self._last_start_time, self._next_request_time = now, now + self._compute_request_delay_seconds()
         self._unanswered_since = min(self._unanswered_since, read_clock())
         if node_names is None:
             self._last_renewal_time = now
         handle_reply = functools.partial(self._handle_reply, round_, node_names is None)
-        for call in self._grantors.start_calls(round_.request, handle_reply, node_names):
+        agent = self._batching_agent
+        grantors: GrantorCaller = agent if agent and agent.link.is_up() else self._grantors
+        for call in grantors.start_calls(round_.request, handle_reply, node_names):
             self._calls.add(call)
             call.add_done_callback(self._calls.discard)
+
+    def _compute_request_delay_seconds(self) -> float:
+        """The predictors of a node start their rounds at the same instants, so that none waits in the agent."""
+        interval_seconds = self._min_interval_seconds
+        if self._batching_agent is None:
+            return interval_seconds
+        return interval_seconds * (1.5 - (time.monotonic() / interval_seconds + self._batching_agent.phase) % 1)
 
     def _handle_reply(self, round_: Round, has_called_all: bool, reply: LeaseReply) -> None:
         lease = self._lease

@@ -16,12 +16,13 @@ from expunge.errors import InvalidInputError
 from expunge.models.ensemble import create_fusion
 from expunge.models.registry import load_model
 from expunge.protocol import WORKER_NAME_PREFIX
+from expunge.services.agent.client import AgentGrantorClient, AgentLeaderClient, AgentLink
 from expunge.services.authorization import Authorizer, DigestAuthorizer, TokenDigests
 from expunge.services.clock import follow_hardware_clock, read_clock, read_lease_clock
 from expunge.services.ensemble_models import select_built_in_specification
 from expunge.services.grantor.client import GrantorCaller, GrantorClient
 from expunge.services.identity import create_identity
-from expunge.services.leader_client import LeaderCaller, LeaderClient
+from expunge.services.leader_client import LeaderCaller
 from expunge.services.listener import Listener
 from expunge.services.predictor.batcher import PredictionBatcher, WaitLimits
 from expunge.services.predictor.connections import HttpLimits, HttpServer
@@ -101,6 +102,7 @@ class Predictor:
         http_limits: HttpLimits,
         wait_limits: WaitLimits,
         token_digests: TokenDigests | None = None,
+        agent: AgentGrantorClient | None = None,
     ) -> None:
         config, node = settings.config, settings.node
         self._settings = settings
@@ -114,7 +116,7 @@ class Predictor:
             node.name, object_store, self._reducers, self._tasks, identity, sharing_slots, leader
         )
         self._loader = loader = VersionLoader(config, lease, resources)
-        self._rounds = rounds = RoundRunner(lease, loader, grantors)
+        self._rounds = rounds = RoundRunner(lease, loader, grantors, agent)
         self._page_reader = PageReader(lease, loader, rounds, metadata_store)
         url = config.cluster.get_url(node, "predictor")
         self._poller = VersionPoller(lease, loader, rounds, leader, node.name, url, self._set_nodes, self._tasks)
@@ -186,8 +188,7 @@ class Predictor:
     def _set_nodes(self, nodes: Sequence[NodeConfig]) -> None:
         self._object_store.set_nodes(nodes)
         self._reducers.set_nodes(nodes)
-        predictor_count = len(nodes) * self._settings.config.serving.processes_per_node
-        self._rounds.set_predictor_count(predictor_count)
+        self._rounds.set_cluster_size(len(nodes), self._settings.config.serving.processes_per_node)
 
     def _publish_metrics(self) -> None:
         self._metrics.set_values(
@@ -238,9 +239,12 @@ async def run_predictor(settings: ProcessSettings, stop: asyncio.Event) -> None:
         object_store = open_object_store(settings, pool)
         for resource_owner in (pool, metadata_store, object_store):
             stack.push_async_callback(resource_owner.close)
-        leader = LeaderClient(pool, settings)
+        link = AgentLink(pool, settings)
+        leader, agent = AgentLeaderClient(pool, settings, link), AgentGrantorClient(link, settings.node.name)
         grantors = GrantorClient(pool, open_quorum_view(settings))
-        predictor = Predictor(settings, leader, grantors, metadata_store, object_store, pool, http_limits, WaitLimits())
+        predictor = Predictor(
+            settings, leader, grantors, metadata_store, object_store, pool, http_limits, WaitLimits(), agent=agent
+        )
         # A full collection would otherwise visit every object of Numba and NumPy, and stall all requests.
         gc.collect()
         gc.freeze()

@@ -10,7 +10,7 @@ from collections.abc import Callable, Sequence
 
 from expunge.config import NodeConfig
 from expunge.control.quorum.lease import Lease
-from expunge.control.state.deltas import Pages, apply_page_deltas
+from expunge.control.state.deltas import Pages, apply_page_deltas, compute_nodes_digest
 from expunge.errors import ExpungeError
 from expunge.protocol import PollVersion, ReleasePredictor
 from expunge.services.leader_client import LeaderCaller
@@ -44,6 +44,7 @@ class VersionPoller:
         self._node_name = node_name
         self._url = url
         self._set_nodes = set_nodes
+        self._nodes_digest = b""
         self._tasks = tasks
         # The poll whose reply is awaited. A task whose poll is no longer this one ends.
         self._current_poll: PollVersion | None = None
@@ -89,6 +90,7 @@ class VersionPoller:
             loaded_ensemble_ids=loader.list_loaded_ensemble_ids(),
             unreadable_keys=loader.unreadable_keys,
             model_errors=loader.list_model_errors(),
+            nodes_digest=self._nodes_digest,
         )
 
     async def _poll_versions(self, poll: PollVersion, pages: Pages) -> None:
@@ -104,7 +106,9 @@ class VersionPoller:
                 return
             # This task reports the progress that the update causes, so `_report_progress` need not start another.
             self._current_poll = None
-            self._set_nodes(update.nodes)
+            if update.nodes:
+                self._nodes_digest = compute_nodes_digest(update.nodes)
+                self._set_nodes(update.nodes)
             self._lease.record_activation(update.active_version)
             self._rounds.report_progress()
             self._loader.add_version(update.header, apply_page_deltas(pages, update))

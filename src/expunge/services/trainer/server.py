@@ -13,6 +13,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 
 from expunge.catalog import DEFAULT_ENSEMBLE_ID, EnsembleDefinition, create_default_catalog, is_plug_in
 from expunge.config import ProcessSettings
+from expunge.control.state.deltas import compute_nodes_digest
 from expunge.errors import AttemptClosedError, ExpungeError, InvariantError, UnavailableError
 from expunge.formats import LedgerHead, ObjectReference
 from expunge.models.base import Model
@@ -29,9 +30,10 @@ from expunge.protocol import (
     Request,
     is_worker_name,
 )
+from expunge.services.agent.client import AgentLeaderClient
 from expunge.services.ensemble_models import load_ensemble_model, select_built_in_specification
 from expunge.services.identity import create_identity
-from expunge.services.leader_client import LeaderCaller, LeaderClient
+from expunge.services.leader_client import LeaderCaller
 from expunge.services.node_ledger import NodeLedger
 from expunge.services.object_access import BlockingObjectAccess, LocalObjectAccess
 from expunge.services.plug_ins.process import PlugInError
@@ -120,6 +122,7 @@ class Trainer:
         self._retired_attempt_ids: deque[int] = deque(maxlen=_RETIRED_ATTEMPT_COUNT)
         # By attempt id, oldest first.
         self._offers: dict[int, OfferedJob] = {}
+        self._nodes_digest = b""
 
     async def run_until_stopped(self, stop: asyncio.Event) -> None:
         """Run jobs until `stop` is set or a thread is stuck. The leader reassigns the jobs that are then abandoned."""
@@ -140,7 +143,7 @@ class Trainer:
         should_offer = True
         while True:
             offers = tuple(self._offers.values()) if should_offer else None
-            request = PollJobs(self._id, self._settings.node.name, list(self._attempts), offers)
+            request = PollJobs(self._id, self._settings.node.name, list(self._attempts), offers, self._nodes_digest)
             try:
                 assignment = await self._leader.call(request)
             except UnavailableError as error:
@@ -153,7 +156,9 @@ class Trainer:
                     self._attempts[attempt_id] = tasks.create_task(self._repeat_report(self._attempts[attempt_id]))
 
     def _apply_assignment(self, assignment: JobAssignment, tasks: asyncio.TaskGroup) -> None:
-        self._object_store.set_nodes(assignment.nodes)
+        if assignment.nodes:
+            self._nodes_digest = compute_nodes_digest(assignment.nodes)
+            self._object_store.set_nodes(assignment.nodes)
         for attempt_id in self._attempts.keys() - assignment.attempt_ids:
             self._attempts.pop(attempt_id).cancel()
             self._retired_attempt_ids.append(attempt_id)
@@ -334,7 +339,7 @@ async def run_trainer(settings: ProcessSettings, stop: asyncio.Event) -> None:
     ledger, audit_ledger = NodeLedger(pool, view, settings.node), AuditLedger(Ledger(pool, view))
     follower = TombstoneFollower(ledger, bytes.fromhex(settings.secrets.tombstone_key), settings.node_directory)
     try:
-        leader = LeaderClient(pool, settings)
+        leader = AgentLeaderClient(pool, settings)
         # On a new node of an old cluster this takes minutes, during which a job would time out.
         waits = [asyncio.create_task(follower.catch_up(leader)), asyncio.create_task(stop.wait())]
         finished, pending = await asyncio.wait(waits, return_when=asyncio.FIRST_COMPLETED)

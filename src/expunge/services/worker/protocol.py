@@ -1,4 +1,4 @@
-"""What a worker receives when it joins, and its calls besides those in `relay.LEADER_REQUEST_TYPES`."""
+"""What a worker receives when it joins, and its calls besides those in `agent.protocol.FORWARDED_REQUEST_TYPES`."""
 
 import hmac
 from typing import Annotated

@@ -11,10 +11,11 @@ from expunge.config import ProcessSettings
 from expunge.errors import ForbiddenError
 from expunge.formats import ObjectReference, parse_shard_group
 from expunge.protocol import Reply, Request
+from expunge.services.agent.client import AgentLeaderClient
+from expunge.services.agent.protocol import FORWARDED_REQUEST_TYPES
 from expunge.services.authorization import Authorizer, TokenDigests
 from expunge.services.grantor.client import GrantorClient
 from expunge.services.identity import create_identity
-from expunge.services.leader_client import LeaderClient
 from expunge.services.node_ledger import NodeLedger, ReadCachedAncestors
 from expunge.services.worker.protocol import (
     GetObjectRange,
@@ -30,18 +31,6 @@ from expunge.storage.objects.interface import ObjectStore, check_digest
 from expunge.storage.quorum_view import open_quorum_view
 from expunge.transport.rpc import Handler, RpcPool
 
-LEADER_REQUEST_TYPES: tuple[type[Request[Any]], ...] = (
-    protocol.GetLedgerHead,
-    protocol.PollJobs,
-    protocol.PinModel,
-    protocol.ReportModelCheck,
-    protocol.AnnounceJobEnd,
-    protocol.CommitCheckpoints,
-    protocol.FinishShardJob,
-    protocol.FailJob,
-    protocol.ReleasePredictor,
-    protocol.PollVersion,
-)
 SERVING_KEY_PREFIX = "serving/"
 LEADER_TIMEOUT_SECONDS = 2
 
@@ -61,7 +50,7 @@ class WorkerRelay:
     def __init__(self, settings: ProcessSettings, pool: RpcPool, objects: ObjectStore) -> None:
         self._settings = settings
         self._objects = objects
-        self._leader = LeaderClient(pool, settings)
+        self._leader = AgentLeaderClient(pool, settings)
         # In a wave, hundreds of slots ask for the same entries, and the ledger must stay free for acknowledgments.
         self._ledger = NodeLedger(pool, open_quorum_view(settings), settings.node)
         self._grantors = GrantorClient(pool, open_quorum_view(settings))
@@ -69,7 +58,7 @@ class WorkerRelay:
 
     def get_handlers(self) -> dict[type[Request[Any]], Handler]:
         return {
-            **dict.fromkeys(LEADER_REQUEST_TYPES, self._call_leader),
+            **dict.fromkeys(FORWARDED_REQUEST_TYPES, self._call_leader),
             GetObjectRange: self._get_object_range,
             PutObject: self._put_object,
             ReadCachedAncestors: lambda request: self._ledger.read_ancestors(request.after_sequence, request.head),

@@ -1,0 +1,171 @@
+"""The predictors that poll this leader. The grantors, and not this registry, know who holds a lease.
+
+The questions of each iteration are answered from counts, so that their cost does not grow with the predictors.
+"""
+
+import itertools
+import math
+from collections import Counter
+from collections.abc import Hashable, Iterable
+from dataclasses import dataclass, field
+from typing import Any
+
+from expunge.protocol import PollVersion, is_worker_name
+
+# A predictor that has not polled for this long is forgotten. A new leader has heard from all the others by then.
+PREDICTOR_TIMEOUT_SECONDS = 2
+# A predictor polls again as soon as it has a reply. It is unresponsive if it has not done so after this time.
+NEXT_POLL_TIMEOUT_SECONDS = 0.25
+# A model counts as lost once a predictor has refused requests for this long because it cannot read models.
+MAX_UNREADABLE_SECONDS = 10
+
+
+@dataclass(slots=True)
+class Predictor:
+    # The newest poll.
+    poll: PollVersion
+    # Since when it has refused requests and reported unreadable models.
+    unreadable_since: float = math.inf
+    # The object groups of the keys that `take_blocking_keys` has returned for it since it last served.
+    reported_groups: set[str] = field(default_factory=set)
+
+    @property
+    def is_serving(self) -> bool:
+        return self.poll.has_lease
+
+
+def holds_version(poll: PollVersion, version: int) -> bool:
+    return poll.applied_version >= version or version in poll.loaded_versions
+
+
+def _add_count(counts: dict[Any, int], key: Hashable, change: int) -> None:
+    if count := counts.get(key, 0) + change:
+        counts[key] = count
+    else:
+        del counts[key]
+
+
+class PredictorRegistry:
+    def __init__(self) -> None:
+        self._predictors: dict[str, Predictor] = {}
+        # By the id of each predictor without a held poll, the time of its last reply. Oldest first.
+        self._reply_times: dict[str, float] = {}
+        self._with_unreadable_keys: dict[str, Predictor] = {}
+        # These count the serving predictors: by applied and loaded versions, by loaded prefetch number, and by URL.
+        self._version_counts: dict[tuple[int, tuple[int, ...]], int] = {}
+        self._prefetch_counts: dict[int, int] = {}
+        self._worker_url_counts: dict[str, int] = {}
+        self.serving_count = 0
+
+    def record_poll(self, request: PollVersion, now: float) -> None:
+        predictor_id = request.predictor_id
+        if (predictor := self._predictors.get(predictor_id)) is None:
+            predictor = self._predictors[predictor_id] = Predictor(request)
+            self._count_poll(request, 1)
+        elif request.number >= (old := predictor.poll).number:
+            predictor.poll = request
+            self._reply_times.pop(predictor_id, None)
+            if _get_counted_fields(old) != _get_counted_fields(request):
+                self._count_poll(old, -1)
+                self._count_poll(request, 1)
+            is_stopped = request.stop_reason or not request.has_lease
+            is_blocked = is_stopped and request.unreadable_keys
+            predictor.unreadable_since = min(predictor.unreadable_since, now) if is_blocked else math.inf
+            if not is_stopped:
+                predictor.reported_groups.clear()
+        if predictor.poll.unreadable_keys:
+            self._with_unreadable_keys[predictor_id] = predictor
+        elif self._with_unreadable_keys:
+            self._with_unreadable_keys.pop(predictor_id, None)
+
+    def _count_poll(self, poll: PollVersion, change: int) -> None:
+        if poll.has_lease:
+            self.serving_count += change
+            _add_count(self._version_counts, (poll.applied_version, poll.loaded_versions), change)
+            _add_count(self._prefetch_counts, poll.loaded_prefetch_number, change)
+            if is_worker_name(poll.node_name):
+                _add_count(self._worker_url_counts, poll.url, change)
+
+    def record_reply(self, request: PollVersion, now: float) -> None:
+        """The leader no longer holds `request`."""
+        if (predictor := self._predictors.get(request.predictor_id)) and predictor.poll is request:
+            self._reply_times.setdefault(request.predictor_id, now)
+
+    def release_predictor(self, predictor_id: str) -> None:
+        if predictor := self._predictors.pop(predictor_id, None):
+            self._count_poll(predictor.poll, -1)
+            self._reply_times.pop(predictor_id, None)
+            self._with_unreadable_keys.pop(predictor_id, None)
+
+    def remove_timed_out_predictors(self, now: float) -> None:
+        for predictor_id in self._find_silent_ids(now - PREDICTOR_TIMEOUT_SECONDS):
+            self.release_predictor(predictor_id)
+
+    def _find_silent_ids(self, max_reply_time: float) -> dict[str, float]:
+        return dict(itertools.takewhile(lambda item: item[1] <= max_reply_time, self._reply_times.items()))
+
+    def _find_unresponsive_ids(self, now: float) -> dict[str, float]:
+        return self._find_silent_ids(math.nextafter(now - NEXT_POLL_TIMEOUT_SECONDS, -math.inf))
+
+    def list_predictors(self) -> list[Predictor]:
+        return list(self._predictors.values())
+
+    def list_serving(self) -> list[Predictor]:
+        """One that is starting, or has lost its lease, delays neither a commit nor an activation."""
+        return [predictor for predictor in self._predictors.values() if predictor.is_serving]
+
+    def list_responsive(self, now: float) -> list[Predictor]:
+        unresponsive_ids = self._find_unresponsive_ids(now)
+        return [predictor for key, predictor in self._predictors.items() if key not in unresponsive_ids]
+
+    def list_worker_urls(self) -> tuple[str, ...]:
+        return tuple(sorted(self._worker_url_counts))
+
+    def list_applied_versions(self) -> Iterable[int]:
+        """Return those of the serving predictors."""
+        return (applied_version for applied_version, _ in self._version_counts)
+
+    def count_holders(self, version: int) -> int:
+        """Count the serving predictors that have loaded `version`, or applied it or a later one."""
+        counts = self._version_counts.items()
+        return sum(count for (applied, loaded), count in counts if applied >= version or version in loaded)
+
+    def count_loaded_prefetch_numbers(self, now: float) -> dict[int, int]:
+        """Return how many of the responsive serving predictors have each `loaded_prefetch_number`."""
+        counts = self._prefetch_counts.copy()
+        for predictor_id in self._find_unresponsive_ids(now):
+            if (poll := self._predictors[predictor_id].poll).has_lease:
+                _add_count(counts, poll.loaded_prefetch_number, -1)
+        return counts
+
+    def list_unreadable_keys(self, now: float) -> list[str]:
+        """Return the models that so many predictors cannot read that no version with one of them can become active."""
+        predictors = self.list_responsive(now) if self._with_unreadable_keys else []
+        counts = Counter(key for predictor in predictors for key in predictor.poll.unreadable_keys)
+        return [key for key, count in counts.items() if 2 * count > len(predictors)]
+
+    def is_majority_blocked(self, now: float) -> bool:
+        """Return whether unreadable models have stopped most predictors for MAX_UNREADABLE_SECONDS."""
+        predictors = self.list_responsive(now)
+        return 2 * sum(now >= item.unreadable_since + MAX_UNREADABLE_SECONDS for item in predictors) > len(predictors)
+
+    def take_blocking_keys(self, now: float) -> set[str]:
+        """Return the unreadable models that have stopped any predictor for MAX_UNREADABLE_SECONDS.
+
+        Each shard is returned once for each outage of a predictor, because the fault may be the predictor's own.
+        """
+        keys = set()
+        for predictor in self._with_unreadable_keys.values():
+            if now >= predictor.unreadable_since + MAX_UNREADABLE_SECONDS:
+                for key in predictor.poll.unreadable_keys:
+                    if (group := key.partition("/")[0]) not in predictor.reported_groups:
+                        predictor.reported_groups.add(group)
+                        keys.add(key)
+        return keys
+
+    def get_prediction_rate(self) -> float:
+        return round(math.fsum(item.poll.predictions_per_second for item in self._predictors.values()), 1)
+
+
+def _get_counted_fields(poll: PollVersion) -> tuple[object, ...]:
+    return poll.has_lease, poll.applied_version, poll.loaded_versions, poll.loaded_prefetch_number, poll.url

@@ -1,0 +1,74 @@
+"""The agent process. It holds no state that matters, and its callers do without it while it does not answer."""
+
+import asyncio
+import math
+from typing import Any
+
+from expunge import protocol
+from expunge.config import ProcessSettings
+from expunge.control.leader.poll_batches import PollPredictors, PollTrainers
+from expunge.formats import ClusterIdentity
+from expunge.protocol import Reply, Request
+from expunge.services.agent.polls import PollBatcher
+from expunge.services.agent.protocol import FORWARDED_REQUEST_TYPES, ForwardRound, ProbeAgent
+from expunge.services.agent.rounds import RoundBatcher
+from expunge.services.grantor.client import GrantorClient
+from expunge.services.identity import create_identity, describe_object_store
+from expunge.services.leader_client import LeaderClient
+from expunge.services.store.concurrency import run_until_stopped
+from expunge.storage.quorum_view import open_quorum_view
+from expunge.transport.rpc import Handler, RpcPool, RpcServer
+
+# The batches a second that the leader gets from all agents. A slot is idle while its poll waits, so those have more.
+MAX_PREDICTOR_BATCH_RATE = 2000
+MAX_TRAINER_BATCH_RATE = 8000
+
+
+class Agent:
+    def __init__(self, settings: ProcessSettings, pool: RpcPool, tasks: asyncio.TaskGroup) -> None:
+        self._identity = create_identity(settings), describe_object_store(settings)
+        self._leader = LeaderClient(pool, settings)
+        self._trainers = PollBatcher(self._leader, PollTrainers, MAX_TRAINER_BATCH_RATE, tasks)
+        self._predictors = PollBatcher(self._leader, PollPredictors, MAX_PREDICTOR_BATCH_RATE, tasks)
+        self._rounds = RoundBatcher(
+            GrantorClient(pool, open_quorum_view(settings)),
+            settings.config.serving.processes_per_node,
+            lambda: self._predictors.node_count,
+            tasks,
+        )
+
+    def get_handlers(self) -> dict[type[Request[Any]], Handler]:
+        return {
+            **dict.fromkeys(FORWARDED_REQUEST_TYPES, self._forward_request),
+            protocol.PollJobs: self._trainers.hold_poll,
+            protocol.PollVersion: self._predictors.hold_version_poll,
+            protocol.ReleasePredictor: self._release_predictor,
+            ForwardRound: self._rounds.forward_round,
+            ProbeAgent: self._get_identity,
+        }
+
+    async def _forward_request(self, request: Request[Reply]) -> Reply:
+        return await self._leader.call(request)
+
+    async def _release_predictor(self, request: protocol.ReleasePredictor) -> None:
+        self._predictors.drop_version_polls(request.predictor_id, math.inf)  # A later batch would register it again.
+        await self._forward_request(request)
+
+    async def _get_identity(self, request: ProbeAgent) -> tuple[ClusterIdentity, str]:
+        return self._identity
+
+
+async def _serve_node(settings: ProcessSettings) -> None:
+    tls, node = settings.config.cluster.tls, settings.node
+    async with RpcPool(settings.secrets.internal_token, tls) as pool, asyncio.TaskGroup() as tasks:
+        handlers = Agent(settings, pool, tasks).get_handlers()
+        server = RpcServer(settings.secrets.list_accepted_values("internal_token"), tls, handlers)
+        try:
+            await server.start(node.host, node.get_port("agent"))
+            await asyncio.Event().wait()
+        finally:
+            await server.close()
+
+
+async def run_agent(settings: ProcessSettings, stop: asyncio.Event) -> None:
+    await run_until_stopped(stop, _serve_node(settings))
