@@ -393,7 +393,7 @@ class StandInNode:
         should_offer = True
         while True:
             offered = tuple(offers.values()) if should_offer else None
-            poll = protocol.PollJobs(trainer_id, self._node.name, list(attempts), offered, nodes_digest)
+            poll = protocol.PollJobs(trainer_id, self._node.name, list(attempts), offered, nodes_digest=nodes_digest)
             if assignment := await self._try_call(leader, poll):
                 should_offer = assignment.requests_offers
                 nodes_digest = compute_nodes_digest(assignment.nodes) if assignment.nodes else nodes_digest

@@ -143,7 +143,9 @@ class Trainer:
         should_offer = True
         while True:
             offers = tuple(self._offers.values()) if should_offer else None
-            request = PollJobs(self._id, self._settings.node.name, list(self._attempts), offers, self._nodes_digest)
+            request = PollJobs(
+                self._id, self._settings.node.name, list(self._attempts), offers, nodes_digest=self._nodes_digest
+            )
             try:
                 assignment = await self._leader.call(request)
             except UnavailableError as error:
