@@ -98,6 +98,7 @@ before the split into subpackages.
 
 - [Scheduling a wave](decisions/scheduling.md)
 - [One scheduler](decisions/one-scheduler.md)
+- [The node agent, and the leader's fan-out](decisions/node-agent.md)
 - [Steady erasures are not a wave](decisions/steady-erasures.md)
 - [Placement, shard count and slices: their effect on recovery](decisions/placement-and-slices.md)
 - [Slice length, time slices and the training schedule](decisions/slice-schedules.md)
