@@ -49,13 +49,14 @@ class AgentLink:
     async def call(self, request: Request[Reply], timeout_seconds: float, check_seconds: float) -> Reply:
         """After UnavailableError, `is_up` tells whether the agent itself has failed."""
         loop = asyncio.get_running_loop()
+        timer: asyncio.TimerHandle
 
         def check_agent() -> None:
             nonlocal timer
             self._start_probe()
             timer = loop.call_later(check_seconds, check_agent)
 
-        timer: asyncio.TimerHandle = loop.call_later(check_seconds, check_agent)
+        timer = loop.call_later(check_seconds, check_agent)
         try:
             return await self._pool.call(*self._address, request, timeout_seconds)
         except UnavailableError:
