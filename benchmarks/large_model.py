@@ -1,6 +1,6 @@
-"""Measure the memory and the bytes that erasures cost with a large fused model, on a local cluster of three nodes.
+"""Measure the memory and the bytes that erasures cost with a large fused model, on a local cluster.
 
-Exits 1 if a score is wrong. It stops the cluster once the processes together exceed `--max-total-gb` of private memory.
+Exits 1 if a score is wrong. It stops the cluster once the processes together exceed `--max-total-gb` of memory.
 """
 
 import argparse
@@ -28,7 +28,7 @@ from expunge.cluster.temporary import TemporaryCluster
 
 USER_COUNT = 200
 TIMEOUT_SECONDS = 300
-SAMPLE_SECONDS = 0.1
+SAMPLE_SECONDS = 0.5
 
 
 def list_processes(cluster: TemporaryCluster) -> list[tuple[str, psutil.Process]]:
@@ -37,7 +37,8 @@ def list_processes(cluster: TemporaryCluster) -> list[tuple[str, psutil.Process]
     for entry in cluster.read_description().processes:
         with contextlib.suppress(psutil.Error):
             parent = psutil.Process(entry.pid)
-            processes += [(entry.role, process) for process in (parent, *parent.children(recursive=True))]
+            role = "reducer" if "/reducer" in " ".join(parent.cmdline()) else entry.role
+            processes += [(role, process) for process in (parent, *parent.children(recursive=True))]
     return processes
 
 
@@ -63,8 +64,7 @@ def count_written_bytes(cluster: TemporaryCluster) -> Counter[str]:
 def limit_memory(cluster: TemporaryCluster, max_bytes: float, is_done: threading.Event) -> None:
     while not is_done.wait(SAMPLE_SECONDS):
         with contextlib.suppress(psutil.Error):
-            sizes = [process.memory_info() for _, process in list_processes(cluster)]
-            if sum(size.rss - size.shared for size in sizes) > max_bytes:
+            if sum(process.memory_full_info().pss for _, process in list_processes(cluster)) > max_bytes:
                 print_progress(f"stopping above {max_bytes=:.3g}; peak MB: {measure_peak_megabytes(cluster)}")
                 cluster.signal_processes(signal.SIGKILL)
                 os.kill(os.getpid(), signal.SIGINT)
@@ -108,6 +108,7 @@ def measure_erasures(cluster: TemporaryCluster, client: Client, arguments: argpa
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--megabytes", type=float, default=50)
+    parser.add_argument("--nodes", type=int, default=3)
     parser.add_argument("--shards", type=int, default=12)
     parser.add_argument("--erasures", type=int, default=4)
     parser.add_argument("--max-total-gb", type=float, default=14)
@@ -123,7 +124,7 @@ def main() -> None:
     is_done = threading.Event()
     with (
         tempfile.TemporaryDirectory() as directory,
-        TemporaryCluster(Path(directory), config_text, metadata="etcd") as cluster,
+        TemporaryCluster(Path(directory), config_text, arguments.nodes, metadata="etcd") as cluster,
         cluster.create_client() as client,
     ):
         threading.Thread(target=limit_memory, args=(cluster, arguments.max_total_gb * 1e9, is_done)).start()

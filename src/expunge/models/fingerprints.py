@@ -38,6 +38,8 @@ _PROBE_TEXTS = (
     "FREE money!!! Claim your $1,000 prize at a.example/win",
     "привет, Straße, 免费 😀",
 )
+# Larger probe weights are generated for each probe, one set at a time.
+_MAX_KEPT_WEIGHT_BYTES = 32 * 1024**2
 
 
 class ModelProbe:
@@ -50,14 +52,28 @@ class ModelProbe:
     def __init__(self, specification: TrainingSpecification, model: Model) -> None:
         self._model = model
         self._ensemble = specification.ensemble
-        template = model.export_weights(model.create_state())
-        self._weight_sets = [
-            _copy_aligned({name: _create_probe_array(name, array, is_signed) for name, array in template.items()})
-            for is_signed in (True, False)
-        ]
+        # The probe weights ignore the values of floats, and zeros that nothing writes to use no memory.
+        self._template = {
+            name: np.zeros(array.shape, array.dtype) if array.dtype.kind == "f" else array
+            for name, array in model.export_weights(model.create_state()).items()
+        }
+        is_kept = sum(array.nbytes for array in self._template.values()) <= _MAX_KEPT_WEIGHT_BYTES
+        self._kept_weights = {is_signed: self._create_weights(is_signed) for is_signed in (True, False) if is_kept}
 
     def compute_logits(self) -> bytes:
-        return b"".join(_compute_probe_logits(self._model, item, self._ensemble) for item in self._weight_sets)
+        return b"".join(
+            _compute_probe_logits(
+                self._model, self._kept_weights.get(is_signed) or self._create_weights(is_signed), self._ensemble
+            )
+            for is_signed in (True, False)
+        )
+
+    def _create_weights(self, is_signed: bool) -> Weights:
+        weights = _copy_aligned(self._template, is_writable=True)
+        for name, array in weights.items():
+            _fill_probe_array(name, array, is_signed)
+            array.flags.writeable = False
+        return weights
 
 
 def compute_fingerprint(specification: TrainingSpecification, model: Model, role: PinRole) -> ModelFingerprint:
@@ -157,14 +173,21 @@ def _create_probe_inputs(ensemble: EnsembleConfig) -> Inputs:
 
 
 def _create_probe_array(name: str, template: Array, is_signed: bool) -> Array:
+    _fill_probe_array(name, array := template.copy(), is_signed)
+    return array
+
+
+def _fill_probe_array(name: str, array: Array, is_signed: bool) -> None:
     """Floats are multiples of 1/64, so a model that rounds to fixed point keeps its exact sums.
 
     An integer may be an index or a size, so it changes only from 0 to 1.
     """
-    noise = np.frombuffer(blake3(name.encode()).digest(template.size), np.int8).reshape(template.shape)
-    if template.dtype.kind != "f":
-        return np.where(template == 0, noise & 1, template).astype(template.dtype)
-    return np.asarray(((noise >> 5) | 1 if is_signed else (noise & 3) + 1).astype(template.dtype) / 64, template.dtype)
+    noise = np.frombuffer(blake3(name.encode()).digest(array.size), np.int8).reshape(array.shape)
+    if array.dtype.kind != "f":
+        array[...] = np.where(array == 0, noise & 1, array)
+    else:
+        array[...] = (noise >> 5) | 1 if is_signed else (noise & 3) + 1
+        array /= 64
 
 
 def _copy_aligned(arrays: Weights, is_writable: bool = False) -> Weights:
