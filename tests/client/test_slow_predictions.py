@@ -46,3 +46,34 @@ async def test_duplicates_are_cancelled_while_the_first_predictor_is_live(cluste
     assert not any(
         request.headers["Authorization"].endswith(TOKEN) for request in cluster.list_requests("/health/live")
     )
+
+
+async def test_first_large_batch_goes_to_one_predictor_unless_that_is_frozen(cluster, client):
+    slow = SlowPredictors(cluster)
+    call = asyncio.create_task(client.predict(["a" * 100] * 200, timeout_seconds=60))
+    # The first duplicate is due after 0.6 s, and the probes are 0.1 s apart.
+    await wait_until_async(lambda: len(cluster.list_requests("/health/live")) > 8)
+    assert len(cluster.list_requests("/v1/predict")) == 1
+    (frozen,) = slow.running
+    frozen.is_frozen = True
+    await wait_until_async(lambda: set(slow.running) - {frozen})
+    slow.is_released.set()
+    assert (await call).version == 5
+
+
+async def test_promotion_discards_the_measured_latencies(cluster, client):
+    texts, names = ["a" * 100] * 200, ["default", "slow"]
+
+    async def answer_request(request):
+        return create_prediction_reply(5, ensemble=names.pop(0))
+
+    for predictor in cluster.predictors:
+        predictor.handler = answer_request
+    await client.predict(texts)
+    await client.predict(["a"], timeout_seconds=60)
+    request_count, slow = len(cluster.list_requests("/v1/predict")), SlowPredictors(cluster)
+    call = asyncio.create_task(client.predict(texts, timeout_seconds=60))
+    await wait_until_async(lambda: len(cluster.list_requests("/health/live")) > 3 or len(slow.running) > 1)
+    assert len(cluster.list_requests("/v1/predict")) == request_count + 1
+    slow.is_released.set()
+    await call

@@ -37,8 +37,9 @@ def create_error_reply(status: int, code: str, retry_after_seconds: int = 0, mes
     return create_reply({"error": message, "code": code}, status, {"Retry-After": str(retry_after_seconds)})
 
 
-def create_prediction_reply(version: int) -> web.Response:
-    return create_reply({"version": version, "scores": [0.75], "labels": [1], "voting_shards": 2, "total_shards": 2})
+def create_prediction_reply(version: int, **fields: object) -> web.Response:
+    body = {"version": version, "scores": [0.75], "labels": [1], "voting_shards": 2, "total_shards": 2}
+    return create_reply(body | fields)
 
 
 def create_erasure_reply(state: str, status: int = 200, erasure_id: str = "e1") -> web.Response:

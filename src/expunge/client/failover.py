@@ -52,6 +52,8 @@ class RetryPolicy(NamedTuple):
     repeat_delay_seconds: float = math.inf
     # The timeout counts from the first failure and never cancels an attempt. The attempt must detect a dead server.
     is_long_running: bool = False
+    # An attempt gets no duplicate within this time while its server answers probes.
+    grace_seconds: float = 0
     # A 429 restarts the timeout, because back-pressure shows that the cluster works.
     waits_for_capacity: bool = False
 
@@ -137,7 +139,8 @@ class FailoverCall(Generic[Result]):
                 self._attempts[asyncio.create_task(self._send(endpoint.url))] = endpoint
                 self._attempt_counts[endpoint] += 1
                 self._start_times[endpoint] = now
-                if self._send_probe and self._probe_task is None and len(self._attempts) > 1:
+                needs_probes = len(self._attempts) > 1 or policy.grace_seconds > policy.hedge_delay_seconds
+                if self._send_probe and self._probe_task is None and needs_probes:
                     self._probe_task = asyncio.create_task(self._probe_slow_attempts(self._send_probe))
                 self._repeat_time = now + policy.repeat_delay_seconds
                 delay_seconds = policy.hedge_delay_seconds * policy.hedge_backoff_factor ** (len(self._attempts) - 1)
@@ -147,24 +150,33 @@ class FailoverCall(Generic[Result]):
         return math.inf if policy.is_long_running and self._attempts else min(self._next_attempt_time, self._deadline)
 
     async def _probe_slow_attempts(self, send_probe: Callable[[str], Coroutine[Any, Any, bool]]) -> None:
-        """Keep only the oldest slow attempt whose server is live. Hedging resumes once no probe is answered."""
+        """Keep only the oldest attempt on a live server that is slow or within its grace time.
+
+        Hedging resumes once no probe is answered. The first probe precedes the first duplicate.
+        """
+        delay_seconds = min(PROBE_INTERVAL_SECONDS, self._policy.hedge_delay_seconds / 2)
         while True:
-            await asyncio.sleep(PROBE_INTERVAL_SECONDS)
+            await asyncio.sleep(delay_seconds)
+            delay_seconds = PROBE_INTERVAL_SECONDS
             for task, endpoint in list(self._attempts.items()):
-                if time.monotonic() < self._start_times[endpoint] + SLOW_ATTEMPT_SECONDS:
+                age_seconds = time.monotonic() - self._start_times[endpoint]
+                if self._policy.grace_seconds <= age_seconds < SLOW_ATTEMPT_SECONDS:
                     continue
                 with contextlib.suppress(TimeoutError):
                     async with asyncio.timeout(PROBE_TIMEOUT_SECONDS):
                         is_live = await send_probe(endpoint.url)
                     if is_live and not task.done():
-                        self._cancel_other_attempts(task)
+                        self._cancel_other_attempts(task, age_seconds)
                         break
 
-    def _cancel_other_attempts(self, kept_task: asyncio.Task[Result]) -> None:
+    def _cancel_other_attempts(self, kept_task: asyncio.Task[Result], age_seconds: float) -> None:
         for task in list(self._attempts):
             if task is not kept_task and task.cancel():
                 del self._attempts[task]
-        self._next_attempt_time = time.monotonic() + PROBE_TIMEOUT_SECONDS
+        grace_seconds, delay_seconds = self._policy.grace_seconds, PROBE_TIMEOUT_SECONDS
+        if age_seconds < grace_seconds < SLOW_ATTEMPT_SECONDS:
+            delay_seconds = min(delay_seconds, grace_seconds - age_seconds)
+        self._next_attempt_time = time.monotonic() + delay_seconds
 
     def _select_replacement(self, excluded: set[Endpoint]) -> Endpoint | None:
         """Ties are broken at random, because adjacent endpoints often share a failure domain."""

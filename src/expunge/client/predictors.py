@@ -24,6 +24,8 @@ HEDGE_LATENCY_FACTOR = 3
 LATENCY_SMOOTHING = 0.1
 # The assumed latency until a body of a similar size has been answered.
 INITIAL_SECONDS_PER_BYTE = 1e-5
+# Until then, a predictor that is live may take this long without a duplicate: 20 ms a tweet, as a transformer needs.
+GRACE_SECONDS_PER_BYTE = 2e-4
 MAX_CONCURRENT_ATTEMPTS = 3
 # For each ensemble. Further predictions queue within their timeouts, or their connections would starve the event loop.
 MAX_CONCURRENT_PREDICTIONS = 256
@@ -55,6 +57,7 @@ class Predictors:
         # By ensemble and the bit length of the body's size: a slow model or a large batch is slow on every predictor,
         # and must not be sent to three.
         self._mean_latency_seconds: dict[tuple[str | None, int], float] = {}
+        self._promoted_name: str | None = None
         self._ensemble_semaphores: dict[str | None, asyncio.Semaphore] = {}
         self._discovery_lock = asyncio.Lock()
         self._refresh_task: asyncio.Task[None] | None = None
@@ -88,11 +91,21 @@ class Predictors:
         hedge_delay_seconds = max(
             MIN_HEDGE_DELAY_SECONDS, min(HEDGE_LATENCY_FACTOR * latency_seconds, timeout_seconds / 2)
         )
-        policy = RetryPolicy(timeout_seconds, hedge_delay_seconds, MAX_CONCURRENT_ATTEMPTS)
+        grace_seconds = min(len(body) * GRACE_SECONDS_PER_BYTE, timeout_seconds / 2)
+        policy = RetryPolicy(timeout_seconds, hedge_delay_seconds, MAX_CONCURRENT_ATTEMPTS, grace_seconds=grace_seconds)
         # An attempt that exceeds a measured latency is a fault of its predictor, even of a live one.
         send_probe = None if latency_key in self._mean_latency_seconds else self._session.send_probe
         call = FailoverCall(self._pool, send, policy, send_probe=send_probe)
-        return decode_reply(await call.run(queued_seconds), Prediction)
+        prediction = decode_reply(await call.run(queued_seconds), Prediction)
+        if ensemble is None:
+            self._follow_promotion(prediction.ensemble)
+        return prediction
+
+    def _follow_promotion(self, promoted_name: str) -> None:
+        """Another model may be a thousand times slower, and each of its batches would go to three predictors."""
+        if self._promoted_name not in (None, promoted_name):
+            self._mean_latency_seconds = {key: value for key, value in self._mean_latency_seconds.items() if key[0]}
+        self._promoted_name = promoted_name
 
     async def _send(self, latency_key: tuple[str | None, int], request: HttpRequest, base_url: str) -> bytes:
         if base_url not in self._node_urls:
