@@ -35,6 +35,9 @@ def test_recommended_shards_slots_and_placement(record_count, training_seconds, 
 def test_recommended_layout_keeps_the_promise_and_its_wave_is_drawn(capsys, tmp_path):
     plan = run_plan(capsys, f"{SMALL_WORKLOAD} --training-hours 4 --chart {tmp_path / 'wave.svg'}")
     assert (plan["layout"]["shard_count"], plan["layout"]["slot_count"], plan["problems"]) == (64, 4, [])
+    # Each of 100 erasures replays half of a 64th. A shard has 46,875 records, and may take 420 s.
+    assert plan["retraining"]["daily_full_retrains"] == pytest.approx(100 / 64 / 2)
+    assert plan["retraining"]["required_records_per_second"] == pytest.approx(46_875 / 420)
     uniform = plan["waves"]["uniform"]
     assert 840 <= uniform["longest_acknowledgment_seconds"] <= 900
     assert uniform["recovery_seconds"] == pytest.approx(4 * 3600 / 4, rel=0.1)

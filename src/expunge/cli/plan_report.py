@@ -1,9 +1,11 @@
 """The result of `expunge plan`, and its text."""
 
+import math
+
 from msgspec import Struct
 
 from expunge.cli.output import format_table
-from expunge.planning.prediction import OrdinaryPrediction, WavePrediction
+from expunge.planning.prediction import OrdinaryPrediction, RetrainingLoad, WavePrediction
 from expunge.planning.workload import Layout, WaveShape, Workload
 
 SHAPE_DESCRIPTIONS = {"new": "New accounts", "adjacent": "Old accounts, adjacent ids", "uniform": "Uniform accounts"}
@@ -42,6 +44,7 @@ class Plan(Struct, frozen=True):
     problems: list[str]
     serving: ServingPlan
     resources: ResourcePlan
+    retraining: RetrainingLoad
 
 
 def format_seconds(seconds: float | None) -> str:
@@ -60,6 +63,16 @@ def format_plan(plan: Plan) -> str:
         *([("id_block_size", f"{layout.id_block_size}")] if layout.placement == "id_block" else []),
         ("Trainer slots", f"{layout.slot_count} in all"),
         ("Longest retrain", format_seconds(plan.longest_retrain_seconds)),
+        (
+            "Daily retraining",
+            f"{plan.retraining.daily_slot_seconds / 3600:,.1f} slot-hours, or"
+            f" {plan.retraining.daily_full_retrains:,.2f} trainings on all records",
+        ),
+        (
+            "Slot speed",
+            f"{plan.retraining.slot_records_per_second:,.0f} records a second; the deadline needs"
+            f" {math.ceil(plan.retraining.required_records_per_second):,}",
+        ),
         ("Disk", f"{plan.disk_bytes_per_copy / 1e9:,.2f} GB for each of three copies"),
         (
             "Disk bandwidth",

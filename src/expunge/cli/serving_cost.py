@@ -6,7 +6,7 @@ import time
 from msgspec.structs import replace
 
 from expunge.cli.plan_report import ServingPlan
-from expunge.cli.training_cost import MIN_MEASURED_SECONDS, create_sample
+from expunge.cli.training_cost import MIN_MEASURED_SECONDS, create_sample, select_cpu
 from expunge.config import TrainingSpecification
 from expunge.models.base import Inputs, count_inputs, select_inputs
 from expunge.models.ensemble import Ensemble, create_ensemble
@@ -27,7 +27,9 @@ MAX_SAMPLE_VOTER_COUNT = 256
 
 
 def plan_serving(specification: TrainingSpecification, shard_count: int, predictions_per_second: float) -> ServingPlan:
-    specification = replace(specification, ensemble=replace(specification.ensemble, shard_count=shard_count))
+    specification = replace(
+        select_cpu(specification), ensemble=replace(specification.ensemble, shard_count=shard_count)
+    )
     model, ensemble = load_model(specification), create_ensemble(specification)
     (inputs, labels), state = create_sample(specification), model.create_state()
     model.train_slice(state, inputs, labels)

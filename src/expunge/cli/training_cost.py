@@ -4,15 +4,18 @@ import math
 import time
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from expunge.config import TrainingSpecification
 from expunge.files.synthetic import SyntheticData
 from expunge.models.arrow_inputs import get_inputs
 from expunge.models.base import select_inputs
 from expunge.models.conformance import Slice, create_slices, create_targets
-from expunge.models.registry import load_model
+from expunge.models.registry import load_model, needs_base
 from expunge.training.state_delta import DeltaEncoder
 
 SAMPLE_RECORD_COUNT = 2000
+PRETRAINED_SAMPLE_RECORD_COUNT = 200
 MAX_SAMPLE_RECORD_COUNT = 50_000
 MIN_MEASURED_SECONDS = 1
 
@@ -25,10 +28,21 @@ class ModelBytes(NamedTuple):
     weights: int
 
 
-def create_sample(specification: TrainingSpecification, text_count: int = SAMPLE_RECORD_COUNT) -> Slice:
+def get_sample_size(specification: TrainingSpecification) -> int:
+    """A pretrained model trains on about a hundred records a second in a core."""
+    is_slow = specification.model.device == "cpu" and needs_base(specification)
+    return PRETRAINED_SAMPLE_RECORD_COUNT if is_slow else SAMPLE_RECORD_COUNT
+
+
+def select_cpu(specification: TrainingSpecification) -> TrainingSpecification:
+    """Only the speed of training depends on the device, so nothing else needs this machine to have it."""
+    return replace(specification, model=replace(specification.model, device="cpu"))
+
+
+def create_sample(specification: TrainingSpecification, text_count: int | None = None) -> Slice:
     if specification.ensemble.feature_count or specification.ensemble.extra_feature_count:
         return create_slices(specification)[-1]
-    table = SyntheticData().generate_held_out(text_count).combine_chunks()
+    table = SyntheticData().generate_held_out(text_count or get_sample_size(specification)).combine_chunks()
     return get_inputs(table), create_targets(specification.ensemble, table["label"].to_numpy())
 
 
@@ -53,13 +67,14 @@ def measure_model_bytes(
 
     If that slice trains for more than about a second, its other records are assumed to change uniformly random rows.
     """
+    specification = select_cpu(specification)
     slice_record_count = max(1, math.ceil(shard_record_count / slice_count))
     inputs, labels = create_sample(specification, min(slice_record_count, MAX_SAMPLE_RECORD_COUNT))
     model = load_model(specification)
     state = model.create_state()
     encoder, deadline, end = DeltaEncoder(state), math.inf, 0
     while end < len(labels) and time.process_time() < deadline:
-        start, end = end, min(end + SAMPLE_RECORD_COUNT, len(labels))
+        start, end = end, min(end + get_sample_size(specification), len(labels))
         model.train_slice(state, select_inputs(inputs, start, end), labels[start:end])
         # The first call may compile kernels, so it is not timed.
         deadline = min(deadline, time.process_time() + MIN_MEASURED_SECONDS)

@@ -37,6 +37,33 @@ class OrdinaryPrediction(Struct, frozen=True):
     refused_batch_count: int
 
 
+class RetrainingLoad(Struct, frozen=True):
+    # What the individual erasures of an ordinary day cost, in slot time and in trainings on all records.
+    daily_slot_seconds: float
+    daily_full_retrains: float
+    # The records that one slot trains on in a second, and the least with which this layout keeps up: the largest shard
+    # retrains within the limit that the deadline sets, and an ordinary day fits into the slots.
+    slot_records_per_second: float
+    required_records_per_second: float
+
+
+def compute_retraining_load(population: Population) -> RetrainingLoad:
+    workload, layout = population.workload, population.layout
+    busy_slot_count = compute_ordinary_slot_count(workload, layout.shard_count)
+    required_speed_ratio = max(
+        population.get_longest_retrain_seconds() / get_max_retrain_seconds(workload.deadline_seconds),
+        busy_slot_count / layout.slot_count,
+    )
+    records_per_second = workload.record_count / workload.training_seconds
+    daily_seconds = busy_slot_count * SECONDS_PER_DAY
+    return RetrainingLoad(
+        daily_seconds,
+        daily_seconds / workload.training_seconds,
+        records_per_second,
+        required_speed_ratio * records_per_second,
+    )
+
+
 def predict_wave(
     workload: Workload, layout: Layout, shape: WaveShape, seed: int = 0
 ) -> tuple[WavePrediction, Timeline]:

@@ -196,6 +196,7 @@ def run_plan(
         prediction.list_problems(population, waves, ordinary_day),
         plan_serving(settings.get_specification(), layout.shard_count, predictions_per_second),
         plan_resources(workload, layout, record_bytes, model_bytes),
+        prediction.compute_retraining_load(population),
     )
     if chart:
         shape = max(timelines, key=lambda key: timelines[key].seconds[-1])
