@@ -26,7 +26,7 @@ from expunge.data.records.placement import (
 from expunge.data.records.schema import get_input_field, get_record_schema
 from expunge.formats import ModelReference
 from expunge.models.arrow_inputs import get_training_records
-from expunge.models.base import Weights
+from expunge.models.base import Model, Weights
 from expunge.models.registry import load_model
 from expunge.models.weights import compute_weights_digest, decode_weights, read_environment
 from expunge.protocol import AuditOutcome
@@ -41,11 +41,14 @@ def _get_training_columns(table: pa.Table, ensemble: EnsembleConfig) -> pa.Table
     return select_columns(table, [get_input_field(ensemble), "label"])
 
 
-def train_records(table: pa.Table, specification: TrainingSpecification) -> dict[int, Weights]:
+def train_records(
+    table: pa.Table, specification: TrainingSpecification, model: Model | None = None
+) -> dict[int, Weights]:
     """Return the weights of each shard that has records in the validated `table`."""
     if "revision" in table.schema.names:
         table = remove_superseded_records(table, collect_markers([table]))
-    model, ensemble, table = load_model(specification), specification.ensemble, table.combine_chunks()
+    model = load_model(specification) if model is None else model
+    ensemble, table = specification.ensemble, table.combine_chunks()
     slice_indexes, record_hashes = compute_slice_indexes(table, ensemble), compute_record_hashes(table, ensemble)
     training_table = _get_training_columns(table, ensemble)
     weights = {}
