@@ -24,10 +24,14 @@ class CpuSampler:
                 self._cpu_seconds[process] = cpu_times.user + cpu_times.system
             sample[role] += self._cpu_seconds.get(process, 0)
 
+    def compute_cpu_seconds(self, start: int, end: int) -> Counter[str]:
+        """Return the CPU time of each role between the samples of `start` and `end`."""
+        return self._samples[end] - self._samples[start]
+
     def compute_core_counts(self, start: int, end: int) -> dict[str, float]:
         """Return the mean number of cores that each role used, between the samples nearest to `start` and `end`."""
         start, end = (min(self._samples, key=lambda sampled_at: abs(sampled_at - bound)) for bound in (start, end))
-        cpu_seconds = self._samples[end] - self._samples[start]
+        cpu_seconds = self.compute_cpu_seconds(start, end)
         return {role: round(seconds * 1e9 / (end - start), 1) for role, seconds in cpu_seconds.items()}
 
 
