@@ -1,5 +1,6 @@
 """Only the requests of an import pause the training of new records."""
 
+import asyncio
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
@@ -20,6 +21,9 @@ async def test_arrow_body_is_bulk_only_if_large(row_count, expected_is_bulk):
         writer.write_table(table)
     leader = SimpleNamespace(call=AsyncMock(side_effect=OverloadedError("refused")))
     ingestor = Ingestor(SimpleNamespace(ensemble=EnsembleConfig(), leader=leader), AsyncMock())
+    tasks = asyncio.gather(ingestor.queue.process_groups(), ingestor.arrow_decoder.queue.process_groups())
     with pytest.raises(OverloadedError):
         await ingestor.ingest_arrow(sink.getvalue().to_pybytes(), AsyncMock())
+    tasks.cancel()
+    await asyncio.wait([tasks])
     leader.call.assert_awaited_once_with(OpenIngest(expected_is_bulk))

@@ -6,6 +6,7 @@ can repeat one value, and a column of nulls has no buffer. So the decoded size i
 
 import re
 import struct
+from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import contextmanager
 
@@ -18,6 +19,7 @@ from expunge.data.records.column_types import BINARY_TYPES, UUID_BYTES_TYPE, dec
 from expunge.data.records.dates import KEEP_UNDATED_METADATA
 from expunge.data.records.named_labels import MAX_RECORD_LABEL_COUNT
 from expunge.data.records.pandas_indexes import UNNAMED_INDEX_COLUMN, list_range_index_names
+from expunge.data.records.request_groups import split_requests
 from expunge.data.records.schema import (
     ID_FIELDS,
     RecordChecks,
@@ -73,14 +75,30 @@ class ArrowBody:
         with _translate_arrow_errors():
             _check_messages(body)
             self._schema, self.decoded_bytes = _check_record_columns(body, ensemble)
-            self._metadata: dict[bytes, bytes] = pa.ipc.open_stream(body).schema.metadata or {}
+            metadata = pa.ipc.open_stream(body).schema.metadata or {}
+        self._checks = RecordChecks(
+            verbatim_ids=VERBATIM_METADATA.items() <= metadata.items(),
+            is_ingest=True,
+            keeps_undated=KEEP_UNDATED_METADATA.items() <= metadata.items(),
+        )
 
     def decode_records(self) -> pa.Table:
-        checks = RecordChecks(
-            verbatim_ids=VERBATIM_METADATA.items() <= self._metadata.items(),
-            is_ingest=True,
-            keeps_undated=KEEP_UNDATED_METADATA.items() <= self._metadata.items(),
-        )
+        return self._validate_records(self._read_table())
+
+    @staticmethod
+    def decode_bodies(bodies: "list[ArrowBody]") -> list[pa.Table]:
+        """Like `decode_records` for each body, with one validation. An error does not say which body is invalid."""
+        indexes_by_kind = defaultdict(list)
+        for index, body in enumerate(bodies):
+            indexes_by_kind[body._schema, body._checks, body._ensemble].append(index)
+        results: dict[int, pa.Table] = {}
+        for (_, checks, _), indexes in indexes_by_kind.items():
+            tables = [bodies[index]._read_table() for index in indexes]
+            records = bodies[indexes[0]]._validate_records(pa.concat_tables(tables).combine_chunks())
+            results.update(zip(indexes, split_requests(records, map(len, tables), checks.verbatim_ids), strict=True))
+        return [results[index] for index in range(len(bodies))]
+
+    def _read_table(self) -> pa.Table:
         with _translate_arrow_errors():
             batches = [
                 pa.record_batch([decode_dictionary(batch[name]) for name in self._schema.names], schema=self._schema)
@@ -91,8 +109,12 @@ class ArrowBody:
             for index, name in enumerate(self._schema.names):
                 if name in ID_FIELDS:
                     table = table.set_column(index, name, decode_field(table[name], name))
+            return table
+
+    def _validate_records(self, table: pa.Table) -> pa.Table:
+        with _translate_arrow_errors():
             return concatenate_records(
-                validate_records(table.slice(row, _VALIDATION_ROW_COUNT), self._ensemble, row, checks)
+                validate_records(table.slice(row, _VALIDATION_ROW_COUNT), self._ensemble, row, self._checks)
                 for row in range(0, max(table.num_rows, 1), _VALIDATION_ROW_COUNT)
             )
 

@@ -1,6 +1,7 @@
 """Applies `normalize_id` to a column. Arrow kernels skip the ids that it would return unchanged."""
 
 import re
+from collections.abc import Iterator, Sequence
 from contextlib import suppress
 
 import numpy as np
@@ -78,6 +79,21 @@ def find_rounded_ids(ids: pa.Array) -> list[int]:
     has_spreadsheet_precision = _count_significant_digits(numbers) >= SPREADSHEET_DIGIT_COUNT - 1
     is_rounded = len(numbers) > 1 and zero_count >= _MIN_ROUNDED_ZERO_COUNT and has_spreadsheet_precision
     return row_indexes.tolist() if is_rounded else []
+
+
+def find_rounded_parts(ids: pa.Array, bounds: Sequence[int]) -> Iterator[list[int]]:
+    """Yield each non-empty `find_rounded_ids` of the parts of `ids` between consecutive `bounds`."""
+    is_number = pc.and_(pc.greater(pc.binary_length(ids), SPREADSHEET_DIGIT_COUNT), pc.ascii_is_decimal(ids))
+    if not is_number.true_count:
+        return
+    has_late_digit = pc.greater(pc.binary_length(pc.ascii_rtrim(ids, "0")), SPREADSHEET_DIGIT_COUNT)
+    number_counts, exact_counts = (
+        np.diff(np.flatnonzero(mask.fill_null(False)).searchsorted(bounds))
+        for mask in (is_number, pc.and_(is_number, has_late_digit))
+    )
+    for index in np.flatnonzero((number_counts > 1) & (exact_counts == 0)).tolist():
+        if row_indexes := find_rounded_ids(ids[bounds[index] : bounds[index + 1]]):
+            yield row_indexes
 
 
 def match_phone_numbers(ids: pa.Array | pa.ChunkedArray, sign: str) -> pa.Array | pa.ChunkedArray:

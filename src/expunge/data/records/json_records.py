@@ -1,7 +1,7 @@
 """Decodes the JSON body of `POST /v1/records`."""
 
 import re
-from itertools import accumulate, pairwise
+from itertools import accumulate
 from operator import attrgetter
 from typing import Annotated, Literal
 
@@ -10,13 +10,12 @@ import pyarrow as pa
 
 from expunge.api import MAX_INGEST_RECORDS, MAX_REVISION
 from expunge.config import EnsembleConfig
-from expunge.data.kernels.columns import get_contiguous_array
 from expunge.data.records.extra_fields import reads_single_label
-from expunge.data.records.id_columns import find_rounded_ids
 from expunge.data.records.json_limits import check_value_count
 from expunge.data.records.json_strings import REPEATED_KEY_REASON, decode_replacing_surrogates, find_repeated_key
 from expunge.data.records.named_labels import LABELS_REASON
-from expunge.data.records.rounded_ids import ROUNDED_COLUMN_REASON, ROUNDED_INTEGER_REASON, find_rounded_integers
+from expunge.data.records.request_groups import split_requests
+from expunge.data.records.rounded_ids import ROUNDED_INTEGER_REASON, find_rounded_integers
 from expunge.data.records.schema import (
     ID_FIELDS,
     UNREAD_LABEL_REASON,
@@ -71,20 +70,16 @@ def decode_json_records(body: bytes, ensemble: EnsembleConfig) -> pa.Table:
 
 
 def decode_json_bodies(bodies: list[bytes], ensemble: EnsembleConfig) -> list[pa.Table]:
-    """Like `decode_json_records` for each body, with one validation: its fixed cost is far above a record's.
-
-    An error does not say which body is invalid.
-    """
+    """Like `decode_json_records` for each body, with one validation. An error does not say which body is invalid."""
     requests = [_decode_request(body, ensemble) for body in bodies]
     if len({bool(request.verbatim_ids) for request in requests}) > 1:
         raise InvalidInputError("the bodies differ in verbatim_ids")
     records = [record for request in requests for record in request.records]
     table = _validate_request(RecordsBody(records, requests[0].verbatim_ids), ensemble)
-    bounds = accumulate((len(request.records) for request in requests), initial=0)
-    tables = [table.slice(start, end - start) for start, end in pairwise(bounds)]
-    for request, request_table in zip(requests, tables, strict=True):
-        _check_request(request, request_table)
-    return tables
+    has_verbatim_ids = bool(requests[0].verbatim_ids)
+    for request in () if has_verbatim_ids else requests:
+        _check_integer_ids(request)
+    return split_requests(table, (len(request.records) for request in requests), has_verbatim_ids)
 
 
 def _decode_request(body: bytes, ensemble: EnsembleConfig) -> RecordsBody:
@@ -143,10 +138,8 @@ def _validate_request(request: RecordsBody, ensemble: EnsembleConfig) -> pa.Tabl
     return validate_records(pa.table(columns), ensemble, checks=checks)
 
 
-def _check_request(request: RecordsBody, table: pa.Table) -> None:
-    """Refuse what the conversion of `request` to `table` hides, and what the exact ids of another request hide."""
-    for field in () if request.verbatim_ids else ID_FIELDS:
+def _check_integer_ids(request: RecordsBody) -> None:
+    """Refuse what the conversion of integers to text hides."""
+    for field in ID_FIELDS:
         if row_indexes := find_rounded_integers(map(attrgetter(field), request.records)):
             raise InvalidRecordError(row_indexes[0], field, ROUNDED_INTEGER_REASON)
-        if len(table) > 1 and (row_indexes := find_rounded_ids(get_contiguous_array(table[field]))):
-            raise InvalidRecordError(row_indexes[0], field, ROUNDED_COLUMN_REASON)

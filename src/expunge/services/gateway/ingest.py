@@ -23,6 +23,7 @@ from expunge.formats import BATCH_GROUP, EPOCH_SHIFT, BatchObject, create_object
 from expunge.protocol import CommitBatch, GetClusterStatus, IngestAttempt, OpenIngest
 from expunge.services.gateway.batch_placement import BatchPlacement
 from expunge.services.gateway.context import GatewayContext
+from expunge.services.gateway.group_decoder import GroupDecoder
 from expunge.services.gateway.grouping import GroupQueue
 
 GROUP_BYTES = 16 * 1024**2
@@ -30,6 +31,8 @@ MAX_QUEUED_BYTES = 512 * 1024**2
 REQUEST_OVERHEAD_BYTES = 8192
 # A smaller body is decoded on the event loop.
 MIN_THREAD_BYTES = 64 * 1024
+# Arrow bodies of this decoded size take about as long to validate as MIN_THREAD_BYTES of JSON.
+ARROW_DECODING_BYTES = 512 * 1024
 MAX_ATTEMPTS = 3
 # An Arrow body from this decoded size on is part of an import, for which the training of all new records pauses.
 MIN_BULK_BYTES = 1024**2
@@ -45,8 +48,11 @@ class Ingestor:
         self._context = context
         self._record_signs = record_signs
         self.queue = GroupQueue(self._ingest_tables, GROUP_BYTES, MAX_QUEUED_BYTES)
-        self.decoding_queue = GroupQueue(self._decode_bodies, MIN_THREAD_BYTES, MAX_QUEUED_BYTES)
-        self._decoding_lock = asyncio.Lock()
+        self.json_decoder: GroupDecoder[bytes] = GroupDecoder(
+            lambda bodies: decode_json_bodies(bodies, self._declared_fields), MIN_THREAD_BYTES, MAX_QUEUED_BYTES
+        )
+        self.arrow_decoder = GroupDecoder(ArrowBody.decode_bodies, ARROW_DECODING_BYTES, MAX_QUEUED_BYTES)
+        self._parsing_lock = asyncio.Lock()
         self._placement = BatchPlacement()
         self._has_retention: bool | None = None
         # What the ensembles of the last known catalog read.
@@ -84,7 +90,7 @@ class Ingestor:
 
     async def ingest_json(self, body: bytes) -> IngestResult:
         if len(body) < MIN_THREAD_BYTES:
-            table = await self._decode_records(partial(self._decode_small_body, body))
+            table = await self._decode_records(partial(self.json_decoder.decode_body, body, len(body)))
         else:
             table = await self._decode_records(
                 lambda: asyncio.to_thread(decode_json_records, body, self._declared_fields)
@@ -92,37 +98,33 @@ class Ingestor:
         await self._check_unset_dates(table)
         return await self.queue.submit_item(table, len(body) + REQUEST_OVERHEAD_BYTES)
 
-    async def _decode_small_body(self, body: bytes) -> pa.Table:
-        if (table := await self.decoding_queue.submit_item(body, len(body))) is not None:
-            return table
-        # One body in each iteration, so that thousands of small ingests cannot delay an erasure.
-        async with self._decoding_lock:
-            await asyncio.sleep(0)
-            return decode_json_records(body, self._declared_fields)
-
-    async def _decode_bodies(self, bodies: list[bytes]) -> list[pa.Table | None]:
-        """Return None for every body if any is invalid, so that each gets its own result or error."""
-        try:
-            return list(decode_json_bodies(bodies, self._declared_fields))
-        except Exception:  # A foreign exception must fail only its own request, not the queue's task.
-            return [None] * len(bodies)
-
     async def ingest_arrow(self, body: bytes, reserve_bytes: Callable[[int], Awaitable[object]]) -> IngestResult:
         """`reserve_bytes` gets the decoded size of a `body` that expands, before it is decoded."""
         decoded_bytes = 0
 
         async def decode_body() -> pa.Table:
             nonlocal decoded_bytes
-            stream = await asyncio.to_thread(ArrowBody, body, self._declared_fields)
+            stream = await self._parse_arrow(body)
             if stream.decoded_bytes > max(MIN_THREAD_BYTES, MAX_UNRESERVED_EXPANSION * len(body), decoded_bytes):
                 await reserve_bytes(stream.decoded_bytes)
             decoded_bytes = stream.decoded_bytes
+            if max(decoded_bytes, len(body)) < MIN_THREAD_BYTES:
+                return await self.arrow_decoder.decode_body(stream, decoded_bytes + REQUEST_OVERHEAD_BYTES)
             return await asyncio.to_thread(stream.decode_records)
 
         table = await self._decode_records(decode_body)
         await self._check_unset_dates(table)
-        (result,) = await self._ingest_tables([table], is_bulk=decoded_bytes >= MIN_BULK_BYTES)
+        if decoded_bytes < MIN_BULK_BYTES:
+            return await self.queue.submit_item(table, max(decoded_bytes, len(body)) + REQUEST_OVERHEAD_BYTES)
+        (result,) = await self._ingest_tables([table], is_bulk=True)
         return result
+
+    async def _parse_arrow(self, body: bytes) -> ArrowBody:
+        if len(body) >= MIN_THREAD_BYTES:
+            return await asyncio.to_thread(ArrowBody, body, self._declared_fields)
+        async with self._parsing_lock:  # As in GroupDecoder, one body in each iteration.
+            await asyncio.sleep(0)
+            return ArrowBody(body, self._declared_fields)
 
     async def _ingest_tables(self, tables: list[pa.Table], is_bulk: bool = False) -> list[IngestResult]:
         # The data is a set, so a batch whose commit was not confirmed can be written again.
