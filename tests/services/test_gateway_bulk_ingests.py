@@ -21,9 +21,9 @@ async def test_arrow_body_is_bulk_only_if_large(row_count, expected_is_bulk):
         writer.write_table(table)
     leader = SimpleNamespace(call=AsyncMock(side_effect=OverloadedError("refused")))
     ingestor = Ingestor(SimpleNamespace(ensemble=EnsembleConfig(), leader=leader), AsyncMock())
-    tasks = asyncio.gather(ingestor.queue.process_groups(), ingestor.arrow_decoder.queue.process_groups())
+    tasks = [asyncio.create_task(queue.process_groups()) for queue in (ingestor.queue, ingestor.arrow_decoder.queue)]
     with pytest.raises(OverloadedError):
         await ingestor.ingest_arrow(sink.getvalue().to_pybytes(), AsyncMock())
-    tasks.cancel()
-    await asyncio.wait([tasks])
+    for task in tasks:
+        task.cancel()
     leader.call.assert_awaited_once_with(OpenIngest(expected_is_bulk))
