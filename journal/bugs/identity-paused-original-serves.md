@@ -32,7 +32,11 @@ Grantors and controllers read `LEASE_CLOCK` every 0.25 s, and take a gap above 0
 
 The first design was wrong in two ways. It took only a gap above `CHECK_INTERVAL_SECONDS` (5 s) for a pause. But a pause of 4.9 s that begins just before the next listing
 ends 7.9 s after the claim, and a lease from then outlasts the replacement's wait of 10.5 s. The simulation finds that as the planted bug "short pause ignored". The design also refused every
-grant, which with a threshold of 0.5 s would have turned each stall of a busy machine into refusals. A shortened lease costs nothing unless the pause was as long as a lease.
+grant, which with a threshold of 0.5 s would have turned each stall of a busy machine into refusals. A shortened lease costs nothing unless the pause was long.
+
+Two corrections followed. A rest of under half a lease is not granted: in one test under load, predictors resumed on 0.3 s of lease, the health was `healthy`, and they stopped again. That
+cause is inferred from the code, since the failure did not repeat. And the independent test resumed only the two followers of a paused original. Their grantors waited 10 s for the paused leader, gave
+up after 3 s, and served erased users for 6 s, although their own controllers knew of the replacement. A call to the leader now ends as soon as any controller reports one.
 
 ## Cost
 

@@ -173,7 +173,8 @@ class Grantor:
                 f" {request.confirmed_version=}"
             )
         self.max_version = max(self.max_version, request.proposed_version)
-        max_seconds = max(0, self._lease_seconds - unchecked_seconds)
+        # A shorter rest would probably end before the check does, and a predictor would resume only to stop again.
+        max_seconds = self._lease_seconds - unchecked_seconds if unchecked_seconds <= self._lease_seconds / 2 else 0
         granted_seconds = min(self.compute_granted_seconds(request, now), max_seconds)
         if granted_seconds:
             if grant is None:
