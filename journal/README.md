@@ -60,6 +60,7 @@ before the split into subpackages.
 
 ## Object storage
 
+- [Small ingest requests: one validation, one batch, and one rate for the cluster](decisions/small-ingests.md)
 - [Segment format](decisions/segment-format.md)
 - [Checkpoint format](decisions/checkpoint-format.md)
 - [The replicated object store: sweeping and repair](decisions/object-store-sweep-and-repair.md)

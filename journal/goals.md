@@ -38,7 +38,7 @@ Python loops. Each ingest now waits for a write to the ledger archive, which add
 | Medium at 100 erasures a second for 15 minutes: purge p99; mean share voting | Up to 311 s; 94% (32 shards, 6 slots) | 30 s; 97% | Not measured |
 | Bytes written to purge 49 users from a production shard, all copies | 100 MB | 20 MB | Not measured |
 | Import until trained, production | 380 s (0.3.0) | 190 s | Not measured |
-| Records a second on one gateway core, in Arrow bodies of 100 | 3,800 | 40,000 | Not measured |
+| Records a second on one gateway core, in Arrow bodies of 100 | 3,800 | 40,000 | Met in one run each, on a busy machine: 43,000 with 21 connections to a gateway, 66,000 with 64, and 10,500 with one ([entry](decisions/small-ingests.md)) |
 
 ## A neural model
 

@@ -452,6 +452,8 @@ class IngestAttempt(Message, frozen=True):
     # The batch holds its records in the layout of each of these ensembles.
     catalog: Catalog
     cutoff_day: int = 0
+    # The gateway collects small requests for this long before it opens its next attempt for them.
+    pause_seconds: float = 0
 
 
 class OpenIngest(Request[IngestAttempt], frozen=True):

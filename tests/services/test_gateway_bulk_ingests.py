@@ -21,9 +21,8 @@ async def test_arrow_body_is_bulk_only_if_large(row_count, expected_is_bulk):
         writer.write_table(table)
     leader = SimpleNamespace(call=AsyncMock(side_effect=OverloadedError("refused")))
     ingestor = Ingestor(SimpleNamespace(ensemble=EnsembleConfig(), leader=leader), AsyncMock())
-    tasks = [asyncio.create_task(queue.process_groups()) for queue in (ingestor.queue, ingestor.arrow_decoder.queue)]
+    task = asyncio.create_task(ingestor.process_queues())
     with pytest.raises(OverloadedError):
         await ingestor.ingest_arrow(sink.getvalue().to_pybytes(), AsyncMock())
-    for task in tasks:
-        task.cancel()
+    task.cancel()
     leader.call.assert_awaited_once_with(OpenIngest(expected_is_bulk))

@@ -26,3 +26,24 @@ async def test_pending_groups_overlap_up_to_the_limit():
     assert await asyncio.gather(*replies) == [1, 2, 3, 4]
     assert started_groups.get_nowait() == [3, 4]
     task.cancel()
+
+
+async def test_delayed_group_starts_once_it_is_full():
+    groups = []
+
+    async def process_group(items):
+        groups.append(items)
+        return items
+
+    queue = GroupQueue(process_group, group_size=3, max_queued_size=10)
+    task = asyncio.create_task(queue.process_groups())
+    queue.delay_next_group(0.05)
+    await queue.submit_item(0, 1)
+    queue.delay_next_group(10 * WAIT_SECONDS)
+    replies = []
+    for item in (1, 2, 3):
+        replies.append(queue.submit_item(item, 1))
+        await asyncio.sleep(0.01)
+    await asyncio.wait_for(asyncio.gather(*replies), WAIT_SECONDS)
+    assert groups == [[0], [1, 2, 3]]
+    task.cancel()

@@ -99,12 +99,14 @@ async def test_arrow_body_reserves_its_decoded_size(dictionary_size, monkeypatch
         return (await routes.ingest_records(Request(scope, receive_body))).status_code
 
     monkeypatch.setattr(routes.ingestor, "_ingest_tables", ingest_tables)
+    queues = asyncio.create_task(routes.ingestor.process_queues())
     first_request = asyncio.create_task(post_body())
     await asyncio.wait_for(has_started.wait(), 60)
     with pytest.raises(OverloadedError):
         await post_body()
     may_finish.set()
     assert [await first_request, await post_body()] == [200, 200]
+    queues.cancel()
 
 
 def test_failed_allocation_is_not_reported_as_an_invalid_body(monkeypatch):

@@ -8,7 +8,7 @@ import pyarrow as pa
 import pytest
 
 from expunge.config import EnsembleConfig
-from expunge.data.records.arrow_records import VERBATIM_METADATA, ArrowBody, encode_arrow_records
+from expunge.data.records.arrow_records import VERBATIM_METADATA, decode_arrow_records, encode_arrow_records
 from expunge.data.records.json_records import decode_json_bodies, decode_json_records
 from expunge.errors import InvalidInputError
 from expunge.services.gateway.ingest import Ingestor
@@ -35,7 +35,7 @@ def create_arrow_body(user_ids, metadata=None, **columns):
         "text": [f"from {value}" for value in user_ids],
         "label": [1] * len(user_ids),
     } | columns
-    return ArrowBody(bytes(encode_arrow_records(pa.table(columns, metadata=metadata))), EnsembleConfig())
+    return bytes(encode_arrow_records(pa.table(columns, metadata=metadata)))
 
 
 @pytest.mark.parametrize(
@@ -69,7 +69,7 @@ async def test_arrow_result_does_not_depend_on_concurrent_bodies(other_bodies, e
     results = await decode_together(create_ingestor().arrow_decoder, bodies)
     for body, result in zip(bodies, results, strict=True):
         try:
-            assert result == body.decode_records()
+            assert result == decode_arrow_records(body, EnsembleConfig())
         except InvalidInputError as error:
             assert str(result) == str(error)
     assert sum(isinstance(result, InvalidInputError) for result in results) == expected_error_count

@@ -27,6 +27,11 @@ MAX_OPEN_ATTEMPTS = 1024
 ATTEMPT_TIMEOUT_SECONDS = 30
 # An importer that sends at least this fast never appears to have paused.
 BULK_BYTES_PER_SECOND = 40e6
+# From this many uncompacted batches on, the gateways share one rate of batches, and none pauses for longer than the
+# maximum. Each batch costs a commit, and a read for each of its shards (journal/decisions/small-ingests.md).
+MIN_PACED_BATCH_COUNT = 128
+BATCHES_PER_SECOND = 40
+MAX_PAUSE_SECONDS = 2
 USER_PREFIX_BYTES = 4
 # The limits of the prefixes of one batch and of all batches. Each takes about 70 bytes in a set.
 MAX_BATCH_USER_COUNT = 20_000
@@ -62,6 +67,7 @@ class IngestTracker:
         self._prefix_count = 0
         # Until then, another batch of the current bulk import is to be expected.
         self.bulk_end_time = -math.inf
+        self._next_batch_time = -math.inf
         for record in sorted(load_values(stored, BATCH_PREFIX, BatchRecord), key=lambda record: record.batch.number):
             needing_shards = [
                 shard
@@ -88,6 +94,13 @@ class IngestTracker:
     def open_attempt(self, attempt_id: int, filtered_sequence: int, now: float, is_bulk: bool, cutoff_day: int) -> None:
         expiry_time = now + ATTEMPT_TIMEOUT_SECONDS
         self.attempts[attempt_id] = OpenIngestAttempt(filtered_sequence, expiry_time, is_bulk, cutoff_day)
+
+    def reserve_next_batch(self, now: float) -> float:
+        """Return how long a gateway that has just opened an attempt for small requests must wait before its next."""
+        if len(self.batches) < MIN_PACED_BATCH_COUNT:
+            return 0
+        self._next_batch_time = min(max(self._next_batch_time, now) + 1 / BATCHES_PER_SECOND, now + MAX_PAUSE_SECONDS)
+        return self._next_batch_time - now
 
     def close_attempt(self, attempt_id: int) -> OpenIngestAttempt:
         if attempt_id not in self.attempts:

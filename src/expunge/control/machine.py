@@ -227,7 +227,10 @@ class ControlMachine:
                 ledger_head, cutoff_day = self.header.ledger_head, self.retention.compute_due_cutoff(self.unix_time)
                 self.ingest.open_attempt(attempt_id, ledger_head.sequence, self.now, request.is_bulk, cutoff_day)
                 nodes = self.membership.list_storage_nodes()
-                return protocol.IngestAttempt(attempt_id, ledger_head, nodes, self.shards.catalog, cutoff_day)
+                pause_seconds = 0 if request.is_bulk else self.ingest.reserve_next_batch(self.now)
+                return protocol.IngestAttempt(
+                    attempt_id, ledger_head, nodes, self.shards.catalog, cutoff_day, pause_seconds
+                )
             case protocol.CommitBatch():
                 batch_number = self._commit_batch(request, self.ingest.close_attempt(request.attempt_id))
                 self.header.change_number += request.object is not None

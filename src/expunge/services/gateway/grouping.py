@@ -1,6 +1,8 @@
 """Group commit: requests that arrive while a group is being processed form the next group."""
 
 import asyncio
+import contextlib
+import math
 from collections import deque
 from collections.abc import Awaitable, Callable
 from typing import Generic, TypeVar
@@ -31,6 +33,18 @@ class GroupQueue(Generic[Item, Result]):
         self._queued_size = 0
         self._queue: deque[tuple[Item, int, asyncio.Future[Result]]] = deque()
         self._wakeup = asyncio.Event()
+        self._next_group_time = -math.inf
+
+    def delay_next_group(self, seconds: float) -> None:
+        """A full group does not wait."""
+        self._next_group_time = max(self._next_group_time, asyncio.get_running_loop().time() + seconds)
+
+    async def _wait_for_next_group(self) -> None:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout_at(self._next_group_time):
+                while self._queued_size < self._group_size:
+                    self._wakeup.clear()
+                    await self._wakeup.wait()
 
     def submit_item(self, item: Item, size: int) -> asyncio.Future[Result]:
         if self._queued_size + size > self._max_queued_size:
@@ -48,6 +62,8 @@ class GroupQueue(Generic[Item, Result]):
                 self._wakeup.clear()
                 while self._queue:
                     await self._group_slots.acquire()
+                    if self._next_group_time > asyncio.get_running_loop().time():
+                        await self._wait_for_next_group()
                     group = tasks.create_task(self._process_next_group())
                     group.add_done_callback(lambda _: self._group_slots.release())
                     await asyncio.wait([group], timeout=OVERLAP_SECONDS)

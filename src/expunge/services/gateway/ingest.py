@@ -31,13 +31,17 @@ MAX_QUEUED_BYTES = 512 * 1024**2
 REQUEST_OVERHEAD_BYTES = 8192
 # A smaller body is decoded on the event loop.
 MIN_THREAD_BYTES = 64 * 1024
-# Arrow bodies of this decoded size take about as long to validate as MIN_THREAD_BYTES of JSON.
+# Arrow bodies of this size take about as long to validate as MIN_THREAD_BYTES of JSON.
 ARROW_DECODING_BYTES = 512 * 1024
 MAX_ATTEMPTS = 3
 # An Arrow body from this decoded size on is part of an import, for which the training of all new records pauses.
 MIN_BULK_BYTES = 1024**2
 # Up to this ratio of decoded size to body size, the reservation of an Arrow body also covers its records.
 MAX_UNRESERVED_EXPANSION = 2
+
+
+class _ExpandingBodyError(Exception):
+    """The records of a small Arrow body are too large to be decoded on the event loop."""
 
 
 class Ingestor:
@@ -51,12 +55,17 @@ class Ingestor:
         self.json_decoder: GroupDecoder[bytes] = GroupDecoder(
             lambda bodies: decode_json_bodies(bodies, self._declared_fields), MIN_THREAD_BYTES, MAX_QUEUED_BYTES
         )
-        self.arrow_decoder = GroupDecoder(ArrowBody.decode_bodies, ARROW_DECODING_BYTES, MAX_QUEUED_BYTES)
-        self._parsing_lock = asyncio.Lock()
+        self.arrow_decoder = GroupDecoder(self._decode_small_arrow_bodies, ARROW_DECODING_BYTES, MAX_QUEUED_BYTES)
         self._placement = BatchPlacement()
         self._has_retention: bool | None = None
         # What the ensembles of the last known catalog read.
         self._declared_fields = context.ensemble
+
+    async def process_queues(self) -> None:
+        """Run until cancelled."""
+        async with asyncio.TaskGroup() as tasks:
+            for queue in (self.queue, self.json_decoder.queue, self.arrow_decoder.queue):
+                tasks.create_task(queue.process_groups())
 
     async def fetch_declared_fields(self) -> EnsembleConfig:
         self._declare_fields(await self._context.fetch_catalog())
@@ -104,27 +113,27 @@ class Ingestor:
 
         async def decode_body() -> pa.Table:
             nonlocal decoded_bytes
-            stream = await self._parse_arrow(body)
+            if len(body) < MIN_THREAD_BYTES:
+                with contextlib.suppress(_ExpandingBodyError):
+                    return await self.arrow_decoder.decode_body(body, len(body) + REQUEST_OVERHEAD_BYTES)
+            stream = await asyncio.to_thread(ArrowBody, body, self._declared_fields)
             if stream.decoded_bytes > max(MIN_THREAD_BYTES, MAX_UNRESERVED_EXPANSION * len(body), decoded_bytes):
                 await reserve_bytes(stream.decoded_bytes)
             decoded_bytes = stream.decoded_bytes
-            if max(decoded_bytes, len(body)) < MIN_THREAD_BYTES:
-                return await self.arrow_decoder.decode_body(stream, decoded_bytes + REQUEST_OVERHEAD_BYTES)
             return await asyncio.to_thread(stream.decode_records)
 
         table = await self._decode_records(decode_body)
         await self._check_unset_dates(table)
         if decoded_bytes < MIN_BULK_BYTES:
-            return await self.queue.submit_item(table, max(decoded_bytes, len(body)) + REQUEST_OVERHEAD_BYTES)
+            return await self.queue.submit_item(table, table.nbytes + REQUEST_OVERHEAD_BYTES)
         (result,) = await self._ingest_tables([table], is_bulk=True)
         return result
 
-    async def _parse_arrow(self, body: bytes) -> ArrowBody:
-        if len(body) >= MIN_THREAD_BYTES:
-            return await asyncio.to_thread(ArrowBody, body, self._declared_fields)
-        async with self._parsing_lock:  # As in GroupDecoder, one body in each iteration.
-            await asyncio.sleep(0)
-            return ArrowBody(body, self._declared_fields)
+    def _decode_small_arrow_bodies(self, bodies: list[bytes]) -> list[pa.Table]:
+        streams = [ArrowBody(body, self._declared_fields) for body in bodies]
+        if any(stream.decoded_bytes > MIN_THREAD_BYTES for stream in streams):
+            raise _ExpandingBodyError
+        return ArrowBody.decode_bodies(streams)
 
     async def _ingest_tables(self, tables: list[pa.Table], is_bulk: bool = False) -> list[IngestResult]:
         # The data is a set, so a batch whose commit was not confirmed can be written again.
@@ -138,6 +147,7 @@ class Ingestor:
         leader = self._context.leader
         attempt = await leader.call(OpenIngest(is_bulk))
         self._declare_fields(attempt.catalog)
+        self.queue.delay_next_group(attempt.pause_seconds)
         try:
             await self._record_signs(table["user_id"], attempt.attempt_id >> EPOCH_SHIFT)
             batch, batch_object = await self._write_batch(table, attempt)

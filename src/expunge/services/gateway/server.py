@@ -70,9 +70,7 @@ async def run_gateway(settings: ProcessSettings, stop: asyncio.Event) -> None:
             tasks.create_task(routes.erasures.submissions.process_groups()),
             tasks.create_task(routes.erasures.lookups.process_groups()),
             tasks.create_task(routes.damaged_ids.scan.run_scans()),
-            tasks.create_task(routes.ingestor.queue.process_groups()),
-            tasks.create_task(routes.ingestor.json_decoder.queue.process_groups()),
-            tasks.create_task(routes.ingestor.arrow_decoder.queue.process_groups()),
+            tasks.create_task(routes.ingestor.process_queues()),
             tasks.create_task(context.tombstones.follow_ledger(context.leader)),
         ]
         serving = tasks.create_task(server.serve())
