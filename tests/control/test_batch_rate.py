@@ -8,7 +8,7 @@ from tests.support.control import ControlDriver
 
 
 def test_gateways_take_turns_only_under_a_backlog():
-    driver = ControlDriver(trainer_count=0)
+    driver = ControlDriver()
     for _ in range(MIN_PACED_BATCH_COUNT):
         (attempt,) = driver.run_iteration(protocol.OpenIngest())
         assert attempt.pause_seconds == 0
