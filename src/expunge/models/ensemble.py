@@ -42,6 +42,11 @@ def create_fusion(specification: TrainingSpecification, model: Model) -> Fusion 
     aggregation = specification.ensemble.get_aggregation()
     if has_mean_weights(model, specification.ensemble):
         return LinearFusion(model)
+    if specification.model.name == "subword" and specification.ensemble.label_names:
+        # Only a process with such an ensemble loads these kernels.
+        from expunge.models.named_subword import NamedSubwordFusion
+
+        return NamedSubwordFusion(specification)
     if type(model) is LogisticModel and aggregation == "mean_logit":
         return MeanLogitFusion(model)
     if type(model) is LogisticModel and aggregation == "confidence_weighted":

@@ -26,6 +26,8 @@ BUILT_IN_MODELS = {
     "logistic": ("expunge.models.logistic:LogisticModel",),
     "network": ("expunge.models.network:NetworkModel",),
 }
+# The class that replaces a built-in one in an ensemble with `label_names`.
+_NAMED_LABEL_PATHS = {"expunge.models.subword:SubwordModel": "expunge.models.named_subword:NamedSubwordModel"}
 # It is built in too, but runs like a plug-in.
 TRANSFORMER_NAME = "transformer"
 _TRANSFORMER_CLASS_PATH = "expunge.models.transformer.model:TransformerModel"
@@ -78,7 +80,10 @@ def _import_model_class(specification: TrainingSpecification) -> Any:
         raise InvalidInputError(f"model.version is {version}, but model {name!r} accepts at most {len(class_paths)}")
     check_aggregation(specification)
     try:
-        model_class = pkgutil.resolve_name(class_paths[version - 1])
+        path = class_paths[version - 1]
+        model_class = pkgutil.resolve_name(
+            _NAMED_LABEL_PATHS.get(path, path) if specification.ensemble.label_names else path
+        )
     except (ImportError, AttributeError, ValueError) as error:
         advice = "Install its package, or add its directory to PYTHONPATH"
         if isinstance(error, ImportError) and error.name in _EXTRA_MODULE_NAMES:
@@ -117,7 +122,9 @@ def describe_environment(model: Model) -> str:
     The libraries are NumPy and the distributions that the plug-in lists in its optional attribute `libraries`. Its
     optional method `describe_environment` replaces the whole result.
     """
-    if f"{type(model).__module__}:{type(model).__name__}" in chain(*BUILT_IN_MODELS.values()):
+    if f"{type(model).__module__}:{type(model).__name__}" in chain(
+        *BUILT_IN_MODELS.values(), _NAMED_LABEL_PATHS.values()
+    ):
         return ""
     if hasattr(model, "describe_environment"):
         return str(model.describe_environment())

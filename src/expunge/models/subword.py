@@ -16,6 +16,12 @@ _HIGH_LEARNING_RATE = 0.9
 _LOW_LEARNING_RATE = 0.35
 
 
+def compute_weight_scale(learning_rate: float | None, shard_count: int) -> float:
+    """The unit of a weight follows the learning rate, so that every rate has the same range and resolution."""
+    default_rate = _HIGH_LEARNING_RATE if shard_count >= _MIN_SHARDS_FOR_HIGH_RATE else _LOW_LEARNING_RATE
+    return (learning_rate or default_rate) / subword.UNITS_PER_LEARNING_RATE
+
+
 class SubwordModel:
     """Exports one byte for each feature, from which ensembles compute exact integer terms (I8).
 
@@ -29,10 +35,7 @@ class SubwordModel:
     weight_count = INDEX_COUNT
 
     def __init__(self, specification: TrainingSpecification) -> None:
-        has_many_shards = specification.ensemble.shard_count >= _MIN_SHARDS_FOR_HIGH_RATE
-        default_rate = _HIGH_LEARNING_RATE if has_many_shards else _LOW_LEARNING_RATE
-        # The unit of a weight follows the learning rate, so that every rate has the same range and resolution.
-        self.weight_scale = (parse_learning_rate(specification) or default_rate) / subword.UNITS_PER_LEARNING_RATE
+        self.weight_scale = compute_weight_scale(parse_learning_rate(specification), specification.ensemble.shard_count)
 
     def create_state(self) -> State:
         return {"rows": np.zeros(INDEX_COUNT, np.int32), "bias": np.zeros(2), "record_counts": np.zeros(2, np.int64)}

@@ -8,7 +8,7 @@ from functools import partial
 
 import numpy as np
 
-from expunge.models.base import Weights
+from expunge.models.base import Array, Weights
 from expunge.models.fused_ensemble import Accumulators, ScoreFunction
 from expunge.models.kernels.count_weights import (
     compute_log_odds,
@@ -32,7 +32,7 @@ _MERGED_UNITS = 64
 # The root mean square of the served weights, weighted by the counts.
 WEIGHT_RMS = 0.5
 # The unit of a served weight limits it to ±12, which bounds the effect of one hash collision.
-_SERVED_WEIGHT_SCALE = 12 / 2**15
+SERVED_WEIGHT_SCALE = 12 / 2**15
 # The bias is this share of the labels' log-odds. If both labels occur, a text must also stand out from typical ones:
 # `(MARGIN + MEAN_WEIGHT_SHARE * mean_weight) * sqrt(mean_feature_count)` is subtracted.
 LOG_ODDS_SHARE = 0.3
@@ -70,18 +70,28 @@ class CountWeightedFusion:
         add_decoded_rows(accumulators["weights"], accumulators["counts"], weights["codes"], sign)
 
     def merge_accumulators(self, accumulators: Accumulators, voter_count: int) -> ScoreFunction:
-        counts, record_counts = accumulators["counts"], accumulators["record_counts"].tolist()
-        count_total = int(counts.sum())
-        weights = np.empty(self._model.weight_count, np.int32)
-        offsets = np.array([POSITIVE_OFFSET, NEGATIVE_OFFSET, DIVISOR_OFFSET / self._shard_count]) * voter_count
-        gain = np.float32(_MERGED_UNITS / voter_count)
-        scale_rare_weights(accumulators["weights"], counts, offsets.astype(np.float32), gain, weights)
-        scale = compute_normalizing_scale(weights, counts, count_total, WEIGHT_RMS)
-        served_weights = np.empty(len(weights), np.int16)
-        narrow_weights(weights, np.float32(scale / _SERVED_WEIGHT_SCALE), served_weights)
-        bias = LOG_ODDS_SHARE * compute_log_odds(*record_counts)
-        if all(record_counts):
-            mean_feature_count = count_total / (NEGATIVE_COUNT_UNITS * record_counts[0] + record_counts[1])
-            mean_weight = scale * compute_dot_product(weights, counts) / max(count_total, 1)
-            bias -= (MARGIN + MEAN_WEIGHT_SHARE * max(mean_weight, MIN_MEAN_WEIGHT)) * math.sqrt(mean_feature_count)
-        return partial(self._model.evaluate_inputs, served_weights, _SERVED_WEIGHT_SCALE, bias, True)
+        record_counts = accumulators["record_counts"].tolist()
+        count_units = NEGATIVE_COUNT_UNITS * record_counts[0] + record_counts[1]
+        weights, bias = merge_count_weighted_sums(
+            accumulators["weights"], accumulators["counts"], record_counts, count_units, voter_count, self._shard_count
+        )
+        return partial(self._model.evaluate_inputs, weights, SERVED_WEIGHT_SCALE, bias, True)
+
+
+def merge_count_weighted_sums(
+    weight_sums: Array, counts: Array, record_counts: list[int], count_units: int, voter_count: int, shard_count: int
+) -> tuple[Array, float]:
+    """Return the served weights and bias. A feature of all records would have the count `count_units`."""
+    count_total = int(counts.sum())
+    weights = np.empty(len(counts), np.int32)
+    offsets = np.array([POSITIVE_OFFSET, NEGATIVE_OFFSET, DIVISOR_OFFSET / shard_count]) * voter_count
+    gain = np.float32(_MERGED_UNITS / voter_count)
+    scale_rare_weights(weight_sums, counts, offsets.astype(np.float32), gain, weights)
+    scale = compute_normalizing_scale(weights, counts, count_total, WEIGHT_RMS)
+    served_weights = np.empty(len(weights), np.int16)
+    narrow_weights(weights, np.float32(scale / SERVED_WEIGHT_SCALE), served_weights)
+    bias = LOG_ODDS_SHARE * compute_log_odds(*record_counts)
+    if all(record_counts):
+        mean_weight = scale * compute_dot_product(weights, counts) / max(count_total, 1)
+        bias -= (MARGIN + MEAN_WEIGHT_SHARE * max(mean_weight, MIN_MEAN_WEIGHT)) * math.sqrt(count_total / count_units)
+    return served_weights, bias

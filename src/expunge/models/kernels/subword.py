@@ -41,22 +41,22 @@ from expunge.models.kernels.text import INDEX_COUNT, MAX_BLOCK_TEXTS, TEXT_ARGUM
 
 UNITS_PER_LEARNING_RATE = 512
 # Added to a text's feature count before normalization, so that the features of a very short text do not dominate.
-_FEATURE_COUNT_OFFSET = 12
+FEATURE_COUNT_OFFSET = 12
 # Before `update_rows` divides it by the root of a count, a step is the gradient times the learning rate times 280.
 _STEP_UNITS = 280 * UNITS_PER_LEARNING_RATE << DITHER_BITS
 _BIAS_ACCUMULATOR_OFFSET = 0.005
 # A call with this many records changes most rows, so it marks all of them.
-_MIN_RECORDS_TO_MARK_ALL_ROWS = 2000
+MIN_RECORDS_TO_MARK_ALL_ROWS = 2000
 # A record of label 0 with a smaller error than this is sampled, with a probability in proportion to its error.
-_MAX_SAMPLED_ERROR = 0.25
+MAX_SAMPLED_ERROR = 0.25
 # That probability is at least this many records over the number that came before, and at least _MIN_PROBABILITY.
-_UNSAMPLED_RECORD_COUNT = 4096
+UNSAMPLED_RECORD_COUNT = 4096
 _MIN_PROBABILITY = 1 / 16
 _SEED_MULTIPLIER = 0x9E3779B1
 
 
 @inline_kernel
-def _compute_seed(workspace: Workspace, ngram_workspace: NgramWorkspace, row: int) -> int:
+def compute_seed(workspace: Workspace, ngram_workspace: NgramWorkspace, row: int) -> int:
     """Mix the first, the middle and the last feature of a text.
 
     It depends on the text alone, so that a new record does not change how later ones are sampled and rounded.
@@ -76,6 +76,33 @@ def _compute_seed(workspace: Workspace, ngram_workspace: NgramWorkspace, row: in
 
 
 @inline_kernel
+def compute_draw(seed: int) -> float:
+    return (seed * _SEED_MULTIPLIER & 0xFFFFFFFF) * 2.0**-32
+
+
+@inline_kernel
+def compute_min_probability(record_count: int) -> float:
+    return max(UNSAMPLED_RECORD_COUNT / record_count, _MIN_PROBABILITY)
+
+
+@inline_kernel
+def compute_importance(logit: float, draw: float, min_probability: float) -> float:
+    probability = min(max(compute_sigmoid(logit) * (1 / MAX_SAMPLED_ERROR), min_probability), 1.0)
+    return 1 / probability if draw < probability else 0.0
+
+
+@inline_kernel
+def update_bias(bias: Array, label: int, logit: float, importance: float, value: float) -> np.float32:
+    """Return the `step` of `update_rows`."""
+    error = label - compute_sigmoid(logit)
+    bias[1] += importance * error * error
+    # Repeated features can make the estimated error much smaller than the real one. The limit also bounds a weight.
+    error = min(max(importance * error, -1.0), 1.0)
+    bias[0] += error * estimate_inverse_root(np.float32(bias[1] + _BIAS_ACCUMULATOR_OFFSET))
+    return np.float32(error * (value * _STEP_UNITS))
+
+
+@inline_kernel
 def _sample_record(
     rows: Array,
     bias: Array,
@@ -92,21 +119,17 @@ def _sample_record(
     """
     words, bounds = workspace[:2]
     word_count = bounds[row + 1] - bounds[row]
-    if record_count <= _UNSAMPLED_RECORD_COUNT or word_count == 0:
+    if record_count <= UNSAMPLED_RECORD_COUNT or word_count == 0:
         return 1.0
     ngram_start, ngram_end = get_ngram_range(ngram_workspace[1], row)
     ngram_count, ngrams_address = ngram_end - ngram_start, get_address(ngram_workspace[0], ngram_start)
-    value = compute_feature_value(word_count + ngram_count + _FEATURE_COUNT_OFFSET)
-    draw = (seed * _SEED_MULTIPLIER & 0xFFFFFFFF) * 2.0**-32
-    min_probability = max(_UNSAMPLED_RECORD_COUNT / record_count, _MIN_PROBABILITY)
+    value = compute_feature_value(word_count + ngram_count + FEATURE_COUNT_OFFSET)
+    draw, min_probability = compute_draw(seed), compute_min_probability(record_count)
     # The error is below exp(logit). So most records are omitted by a comparison, without waiting for the sigmoid.
-    logit_limit = compute_logarithm_bound(draw * _MAX_SAMPLED_ERROR) if draw >= min_probability else -np.inf
+    logit_limit = compute_logarithm_bound(draw * MAX_SAMPLED_ERROR) if draw >= min_probability else -np.inf
     total = sum_rows(get_address(rows, 0), get_address(words, bounds[row]), word_count, ngrams_address, ngram_count)
     logit = bias[0] + total * weight_scale * value
-    if logit < logit_limit:
-        return 0.0
-    probability = min(max(compute_sigmoid(logit) * (1 / _MAX_SAMPLED_ERROR), min_probability), 1.0)
-    return 1 / probability if draw < probability else 0.0
+    return 0.0 if logit < logit_limit else compute_importance(logit, draw, min_probability)
 
 
 @inline_kernel
@@ -125,17 +148,9 @@ def _train_record(
     """`values` is a buffer of the size of `features`."""
     rows_address = get_address(rows, 0)
     total, distinct_count = take_rows(rows_address, get_address(features, 0), get_address(values, 0), words_end, end)
-    value = compute_feature_value(distinct_count + _FEATURE_COUNT_OFFSET)
-    error = label - compute_sigmoid(bias[0] + total * weight_scale * value)
-    bias[1] += importance * error * error
-    # Repeated features can make the estimated error much smaller than the real one.
-    error = max(importance * error, -1.0)
-    bias[0] += error * estimate_inverse_root(np.float32(bias[1] + _BIAS_ACCUMULATOR_OFFSET))
-
-    step, increment = (
-        np.float32(error * (value * _STEP_UNITS)),
-        1 if label else int(importance * NEGATIVE_COUNT_UNITS + 0.5),
-    )
+    value = compute_feature_value(distinct_count + FEATURE_COUNT_OFFSET)
+    step = update_bias(bias, label, bias[0] + total * weight_scale * value, importance, value)
+    increment = 1 if label else int(importance * NEGATIVE_COUNT_UNITS + 0.5)
     position = 0
     while position < end:
         addresses = get_address(features, position), get_address(values, position)
@@ -176,7 +191,7 @@ def train_texts(
     workspace[0].fill(0)
     ngram_workspace[0].fill(0)
     features, values = np.empty(len(ngram_workspace[0]), np.uint32), np.empty(len(ngram_workspace[0]), np.int32)
-    marks_all_rows = ranges[-1, 1] - ranges[0, 0] >= _MIN_RECORDS_TO_MARK_ALL_ROWS
+    marks_all_rows = ranges[-1, 1] - ranges[0, 0] >= MIN_RECORDS_TO_MARK_ALL_ROWS
     if marks_all_rows:
         changed_rows.fill(~np.uint64(0))
     for range_index in range(len(ranges)):
@@ -189,7 +204,7 @@ def train_texts(
             for row in range(text_count):
                 label = int(labels[np.uint64(first_row + row)] != 0)
                 record_counts[label] += 1
-                seed, importance = _compute_seed(workspace, ngram_workspace, row), 1.0
+                seed, importance = compute_seed(workspace, ngram_workspace, row), 1.0
                 if not label:
                     importance = _sample_record(
                         rows, bias, workspace, ngram_workspace, row, seed, record_counts[0], weight_scale
@@ -249,7 +264,7 @@ def evaluate_texts(
             total, distinct_count = _sum_weights(
                 weights, features, (spans[row, 0], spans[row, 1], spans[row, 2]), bitmap
             )
-            logit = bias + total * scale * compute_feature_value(distinct_count + _FEATURE_COUNT_OFFSET)
+            logit = bias + total * scale * compute_feature_value(distinct_count + FEATURE_COUNT_OFFSET)
             results[first_row + row] = compute_sigmoid(logit) if as_probability else logit
         first_row += text_count
     return results

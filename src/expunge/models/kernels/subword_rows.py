@@ -94,18 +94,22 @@ def take_rows(builder, rows_address, features_address, values_address, words_end
     return tuple(Lanes(builder, builder.load(pointer)).sum_lanes() for pointer in (sums, counts))
 
 
-@define_intrinsic(types.none(int64, int64, int64, float32, int64, int64))
-def update_rows(builder, features_address, values_address, words_end, step, count_increment, dither_seed):
+def compute_updated_rows(values, value_shifts, steps, count_increments, dithers):
     """Add `step * value / sqrt(count + _COUNT_OFFSET)`, which has DITHER_BITS fractional bits, to each weight."""
-    values = load_lanes(builder, values_address)
-    counts = ((values & 0xFFFF) + count_increment).clamp(0, _MAX_COUNT)
+    counts = ((values & 0xFFFF) + count_increments).clamp(0, _MAX_COUNT)
     # This is `estimate_inverse_root`.
     bits = (counts + _COUNT_OFFSET).convert("sitofp", FLOAT_LANES).convert("bitcast", INTEGER_LANES)
-    inverse_roots = (Lanes(builder, INVERSE_ROOT_BITS) - (bits >> 1)).convert("bitcast", FLOAT_LANES)
-    changes = inverse_roots.multiply_floats(step).convert("fptosi", INTEGER_LANES)
-    dithers = load_lanes(builder, features_address) + dither_seed & (1 << DITHER_BITS) - 1
-    weights = (values >> 16) + ((changes << _compute_value_shifts(builder, words_end)) + dithers >> DITHER_BITS)
-    (weights.clamp(-_MAX_WEIGHT, _MAX_WEIGHT) << 16 | counts).store(values_address)
+    inverse_roots = (Lanes(values.builder, INVERSE_ROOT_BITS) - (bits >> 1)).convert("bitcast", FLOAT_LANES)
+    changes = inverse_roots.multiply_floats(steps).convert("fptosi", INTEGER_LANES)
+    weights = (values >> 16) + ((changes << value_shifts) + (dithers & (1 << DITHER_BITS) - 1) >> DITHER_BITS)
+    return weights.clamp(-_MAX_WEIGHT, _MAX_WEIGHT) << 16 | counts
+
+
+@define_intrinsic(types.none(int64, int64, int64, float32, int64, int64))
+def update_rows(builder, features_address, values_address, words_end, step, count_increment, dither_seed):
+    values, dithers = load_lanes(builder, values_address), load_lanes(builder, features_address) + dither_seed
+    shifts = _compute_value_shifts(builder, words_end)
+    compute_updated_rows(values, shifts, step, count_increment, dithers).store(values_address)
 
 
 @define_intrinsic(types.none(int64, int64, int64))
