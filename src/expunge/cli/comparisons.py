@@ -7,9 +7,10 @@ import pyarrow as pa
 from msgspec import Struct
 
 from expunge.cli.local_training import train_unsharded_models
-from expunge.config import TrainingSpecification
+from expunge.cli.scoring import get_known_labels
+from expunge.config import EnsembleConfig, TrainingSpecification
 from expunge.models.arrow_inputs import get_inputs
-from expunge.models.base import Weights
+from expunge.models.base import UNKNOWN_LABEL, Weights
 from expunge.models.ensemble import Ensemble, create_ensemble
 from expunge.models.metrics import Metrics, compute_metrics
 from expunge.models.registry import BUILT_IN_MODELS
@@ -44,14 +45,22 @@ class DropoutReport(Struct, frozen=True):
     results: list[DropoutResult]
 
 
-def score_ensembles(ensembles: Sequence[Ensemble], tables: Iterable[pa.Table]) -> tuple[np.ndarray, np.ndarray]:
-    """Return the labels of `tables`, and a matrix with one row of scores for each ensemble."""
-    labels, scores = [], []
+def score_ensembles(
+    ensembles: Sequence[Ensemble],
+    tables: Iterable[pa.Table],
+    config: EnsembleConfig | None = None,
+    label_index: int = 0,
+) -> tuple[np.ndarray, np.ndarray]:
+    """Return the known labels of `tables` for one output of `config`, and one row of their scores for each ensemble."""
+    labels, scores, config = [], [], config or EnsembleConfig()
     for table in tables:
-        labels.append(table["label"].to_numpy().copy())
+        table_labels = list(get_known_labels(table, config).values())[label_index]
+        labels.append(table_labels[table_labels != UNKNOWN_LABEL])
+        table = table.filter(table_labels != UNKNOWN_LABEL)
         for start in range(0, len(table), _SCORING_BATCH_ROWS):
-            inputs = get_inputs(table.slice(start, _SCORING_BATCH_ROWS))
-            scores.append(np.stack([ensemble.compute_scores(inputs) for ensemble in ensembles]))
+            inputs = get_inputs(table.slice(start, _SCORING_BATCH_ROWS), config.extra_feature_count)
+            batch_scores = np.stack([ensemble.compute_scores(inputs) for ensemble in ensembles])
+            scores.append(batch_scores[:, :, label_index] if config.label_names else batch_scores)
     return np.concatenate(labels), np.concatenate(scores, axis=1)
 
 
@@ -66,10 +75,13 @@ def tune_unsharded_model(
     held_out: Iterable[pa.Table],
     specification: TrainingSpecification,
     learning_rates: Sequence[float | None] = (),
+    label_index: int = 0,
 ) -> UnshardedResult:
     """Return the result with the best recall on `held_out`. That choice slightly favors the unsharded model."""
     learning_rates = learning_rates or get_default_learning_rates(specification)
-    labels, scores = score_ensembles(train_unsharded_models(tables, specification, learning_rates), held_out)
+    labels, scores = score_ensembles(
+        train_unsharded_models(tables, specification, learning_rates), held_out, specification.ensemble, label_index
+    )
     results = map(UnshardedResult, learning_rates, (compute_metrics(labels, row) for row in scores))
     return max(results, key=lambda result: result.metrics.recall_at_1_percent_fpr)
 
@@ -80,6 +92,7 @@ def measure_dropout(
     specification: TrainingSpecification,
     threshold: float | None = None,
     voting_shares: Sequence[float] = VOTING_SHARES,
+    label_index: int = 0,
 ) -> DropoutReport:
     """The default `threshold` is the one that gives 1% false positives with all `voters`."""
     settled = create_ensemble(specification).replace_voters(voters)
@@ -91,7 +104,7 @@ def measure_dropout(
         for voter_count in sorted(voter_counts, reverse=True)
         for order in orders
     ]
-    labels, scores = score_ensembles(ensembles, held_out)
+    labels, scores = score_ensembles(ensembles, held_out, specification.ensemble, label_index)
     if threshold is None:
         threshold = compute_metrics(labels, scores[0]).threshold_at_1_percent_fpr
     actual_counts = np.array([ensemble.voter_count for ensemble in ensembles])

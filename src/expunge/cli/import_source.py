@@ -7,6 +7,7 @@ import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
+from expunge.cli.record_fields import apply_declared_fields
 from expunge.client.sync_client import Client
 from expunge.data.records.dates import UNSET_DATE_REASON, match_unset_dates
 from expunge.files.readers import RecordBlock, RecordMapping, read_blocks
@@ -20,7 +21,10 @@ class ImportSource:
         self._mapping = mapping
         # File -> the argument under which it was found.
         self.paths = paths
-        self.ensemble = replace(client.get_specification().ensemble, user_id_pattern=self._rules.user_id_pattern)
+        self.ensemble = replace(
+            apply_declared_fields(client.get_specification().ensemble, self._rules),
+            user_id_pattern=self._rules.user_id_pattern,
+        )
         # The first pass must end with its `check_files`.
         self.input_checks = create_input_checks(paths, self.ensemble, mapping)
 

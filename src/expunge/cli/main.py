@@ -29,6 +29,7 @@ COMMANDS = (
     ("generate", "generate", "Write synthetic records."),
     ("import", "import_records", "Load records from Parquet, CSV, TSV or JSON Lines files."),
     ("predict", "predict", "Print the scores of texts and the ensemble version."),
+    ("score", "score", "Score each row of a file, and write the scores to another."),
     ("erase", "erase", "Erase users or records."),
     ("check-ids", "check_ids", "List stored user ids in a spelling that erasures would miss."),
     ("receipt", "receipt", "Issue or verify a signed receipt of an erasure."),

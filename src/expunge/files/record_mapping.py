@@ -19,13 +19,17 @@ class RecordMapping:
     text_column: str | None = None
     """The column of message text."""
     label_column: str | None = None
-    """The column of labels."""
+    """The column of the field `label`. With label_names, an empty value ignores a column that is named label."""
+    label_columns: str | None = None
+    """The columns of named labels, as in spam=is_spam,scam=5. An empty value ignores those that have a label's name."""
+    weight_column: str | None = None
+    """With label_names, the column of weights. An empty value ignores a column that is named weight."""
     created_at_column: str | None = None
     """The column of dates."""
     revision_column: str | None = None
     """The column of revisions. An empty value ignores a column that is named revision."""
     feature_columns: str | None = None
-    """For a vector ensemble: one column of lists, or one column for each feature, separated by commas."""
+    """One column of lists, or one column for each feature, separated by commas."""
     positive_labels: str | None = None
     """The label values that mean 1, separated by commas."""
     negative_labels: str | None = None

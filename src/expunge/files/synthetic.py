@@ -33,7 +33,9 @@ _MAX_USER_WEIGHT = 2000.0
 _RECORD_ID_STRIDE = 100_000
 # Held-out and live records come from ids in [10^9, 2 * 10^9) and [2 * 10^9, 3 * 10^9), above all other users.
 _EXTRA_USER_RANGE = 10**9
-_COUNT_STREAM, _DATE_STREAM, _TEXT_STREAM, _WAVE_STREAM, _EXTRA_USER_STREAM = range(5)
+_COUNT_STREAM, _DATE_STREAM, _TEXT_STREAM, _WAVE_STREAM, _EXTRA_USER_STREAM, _FIRST_LABEL_STREAM = range(6)
+# Of the values of each named label.
+UNKNOWN_LABEL_SHARE = 0.1
 
 
 class Campaign(NamedTuple):
@@ -47,12 +49,14 @@ class Campaign(NamedTuple):
 class SyntheticData:
     """Scale 1 is 300 million records of 90 million users, over 36 slices of 30 days. All methods are thread-safe."""
 
-    def __init__(self, scale: float = 0.001, seed: int = 0) -> None:
+    def __init__(self, scale: float = 0.001, seed: int = 0, label_names: tuple[str, ...] = ()) -> None:
+        """With `label_names`, a table has the column `labels.NAME` for each, in place of `label`."""
         if not MIN_SCALE <= scale <= MAX_SCALE:
             raise InvalidInputError(f"scale must be from {MIN_SCALE:f} to {MAX_SCALE}: {scale=}")
         if not 0 <= seed < 2**63:
             raise InvalidInputError(f"seed must be from 0 to 2^63 - 1: {seed=}")
         self._seed = seed
+        self._label_names = label_names
         self.record_count = round(FULL_RECORD_COUNT * scale)
         self.user_count = round(FULL_USER_COUNT * scale)
         self.chunk_count = -(-self.user_count // USERS_PER_CHUNK)
@@ -167,7 +171,7 @@ class SyntheticData:
     ) -> pa.Table:
         """`slice_times` are the dates, in slices since the start of the date range."""
         seed = self._get_stream_seed(_TEXT_STREAM)
-        data, offsets, labels = write_messages(
+        data, offsets, labels, topics = write_messages(
             seed, user_ids, record_ids, slice_times / SLICE_COUNT, campaign_index, *create_vocabulary()
         )
         microseconds = np.minimum(
@@ -178,10 +182,23 @@ class SyntheticData:
                 "user_id": _format_ids(user_ids),
                 "record_id": _format_ids(record_ids),
                 "text": pa.LargeStringArray.from_buffers(len(labels), pa.py_buffer(offsets), pa.py_buffer(data)),
-                "label": labels,
+                **(self._split_labels(labels, topics, record_ids) if self._label_names else {"label": labels}),
                 "created_at": pa.array(START_MICROSECONDS + microseconds, pa.timestamp("us", "UTC")),
             }
         )
+
+    def _split_labels(
+        self, labels: NDArray[np.int8], topics: NDArray[np.int64], record_ids: NDArray[np.int64]
+    ) -> dict[str, pa.Array]:
+        """The names take the topics in turn."""
+        return {
+            f"labels.{name}": pa.array(
+                labels * (topics % len(self._label_names) == index),
+                mask=draw_uniforms(self._get_stream_seed(_FIRST_LABEL_STREAM + index), record_ids)
+                < UNKNOWN_LABEL_SHARE,
+            )
+            for index, name in enumerate(self._label_names)
+        }
 
 
 def _format_ids(ids: NDArray[np.int64]) -> pa.Array:

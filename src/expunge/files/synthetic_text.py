@@ -95,8 +95,11 @@ def write_messages(
     campaign_index: int,
     words: NDArray[np.uint8],
     word_sizes: NDArray[np.uint8],
-) -> tuple[NDArray[np.uint8], NDArray[np.int64], NDArray[np.int8]]:
-    """Return the packed text, its offsets and the labels. `time_shares` are dates as fractions of the date range."""
+) -> tuple[NDArray[np.uint8], NDArray[np.int64], NDArray[np.int8], NDArray[np.int64]]:
+    """Return the packed text, its offsets, the labels and the topics.
+
+    `time_shares` are dates as fractions of the date range.
+    """
     row_count = len(user_ids)
     keys = np.empty(row_count, np.int64)
     total_word_count = 0
@@ -105,7 +108,7 @@ def write_messages(
         total_word_count += _draw_word_count(keys[row])
     data = np.empty(total_word_count * MAX_WORD_BYTES, np.uint8)
     offsets = np.zeros(row_count + 1, np.int64)
-    labels = np.empty(row_count, np.int8)
+    labels, topics = np.empty(row_count, np.int8), np.empty(row_count, np.int64)
     topic_seed = compute_hash(seed, -1)
     user_seed = compute_hash(seed, -2)
     size = 0
@@ -121,6 +124,7 @@ def write_messages(
             is_abusive, topic, topic_share = True, -1 - campaign_index, MAX_TOPIC_WORD_SHARE / 2
             first_word, word_range = ORDINARY_WORD_COUNT, CAMPAIGN_WORD_COUNT
         labels[row] = is_abusive != (_draw_uniform(key, 8) < (MISSED_ABUSE_RATE if is_abusive else FALSE_REPORT_RATE))
+        topics[row] = topic
         topic_key = compute_hash(topic_seed, topic)
         topic_threshold = int(topic_share * 65536)
         for word_index in range(_draw_word_count(key)):
@@ -135,7 +139,7 @@ def write_messages(
             size += word_sizes[word] + 1
         size -= 1  # The last word has no space after it.
         offsets[row + 1] = size
-    return data[:size].copy(), offsets, labels
+    return data[:size].copy(), offsets, labels, topics
 
 
 @cache

@@ -9,6 +9,7 @@ from expunge.cli.auditing import audit_in_cluster, compare_shard, train_locally
 from expunge.cli.connection import DEFAULT_CONNECTION, ConnectionOptions, open_ensemble_client
 from expunge.cli.file_options import FileOptions
 from expunge.cli.output import create_progress, format_table, print_result, track_rows
+from expunge.cli.record_fields import fetch_declared_fields
 from expunge.client.sync_client import Client
 from expunge.config import TrainingSpecification
 from expunge.errors import InvalidInputError
@@ -29,7 +30,9 @@ def audit_file(
     with create_progress() as progress:
         # An export holds the ids as they are stored, and the comparison of weights shows any other spelling.
         mapping = dataclasses.replace(file_options or FileOptions(), verbatim_ids=True)
-        tables = track_rows(progress, read_records(path, specification.ensemble, mapping), "Reading")
+        tables = track_rows(
+            progress, read_records(path, fetch_declared_fields(client, specification.ensemble), mapping), "Reading"
+        )
         trainings = train_locally(tables, specification, shard_indexes)
         trained_shards = list(progress.track(trainings, len(shard_indexes), description="Training"))
     try:

@@ -16,7 +16,8 @@ from expunge.cli.connection import DEFAULT_CONNECTION, ConnectionOptions, open_e
 from expunge.cli.file_options import FileOptions
 from expunge.cli.local_training import create_unsharded_specification, train_voters
 from expunge.cli.output import create_progress, format_table, print_result, track_rows
-from expunge.cli.scoring import ScoredRecords, score_records
+from expunge.cli.record_fields import fetch_declared_fields
+from expunge.cli.scoring import ScoredRecords, score_outputs
 from expunge.client.sync_client import Client
 from expunge.config import EnsembleConfig
 from expunge.data.kernels.parallel import map_in_threads
@@ -58,6 +59,11 @@ def describe_small_shards(ensemble: EnsembleConfig, records_per_shard: int | Non
     )
 
 
+def list_measurable_names(outputs: dict[str, ScoredRecords]) -> list[str]:
+    """Return the names that have both labels. If none has, return all, so that `compute_metrics` reports it."""
+    return [name for name, scored in outputs.items() if 0 < scored.labels.sum() < len(scored.labels)] or list(outputs)
+
+
 def format_served(scored: ScoredRecords, metrics: Metrics, decisions: DecisionMetrics, shard_count: int) -> str:
     versions = " to ".join(map(str, sorted({scored.first_version, scored.last_version})))
     recall = f"{metrics.recall_at_1_percent_fpr:.4f} (threshold {metrics.threshold_at_1_percent_fpr:.4f})"
@@ -77,6 +83,9 @@ def format_served(scored: ScoredRecords, metrics: Metrics, decisions: DecisionMe
 def format_comparison(results: Sequence[dict[str, Any]]) -> str:
     rows = [
         ("", "ensemble", ""),
+        *([("Label", "label", "")] if any(result["label"] != "label" for result in results) else []),
+        ("Records", "record_count", ","),
+        ("Records with label 1", "positive_count", ","),
         ("Voting shards", "min_voting_shards", ","),
         ("AUC", "auc", ".4f"),
         ("Average precision", "average_precision", ".4f"),
@@ -88,7 +97,7 @@ def format_comparison(results: Sequence[dict[str, Any]]) -> str:
     ]
     table = format_table([(title, *(format(result[key], spec) for result in results)) for title, key, spec in rows])
     warnings = [f"{result['ensemble']}: {warning}" for result in results if (warning := result["small_shards_warning"])]
-    return "\n\n".join([table, *warnings])
+    return "\n\n".join([table, *dict.fromkeys(warnings)])
 
 
 def format_share(value: float, reference: float) -> str:
@@ -138,6 +147,7 @@ def run_evaluate(
     records: Path | None = None,
     file_options: FileOptions | None = None,
     ensemble: Sequence[str] = (),
+    label: str | None = None,
     connection: ConnectionOptions = DEFAULT_CONNECTION,
     json: bool = False,
 ) -> None:
@@ -162,6 +172,8 @@ def run_evaluate(
         Train on this file instead of the cluster's export. The file options apply to both files.
     ensemble
         Measure this ensemble instead of the promoted one. Repeat it to compare several side by side.
+    label
+        Measure only this one of an ensemble's label_names. By default each that the file has with 0 and 1 is a column.
     json
         Print the result as JSON.
     """
@@ -175,59 +187,76 @@ def run_evaluate(
     if len(ensemble) > 1 and (unsharded or shard_dropout):
         raise InvalidInputError("--unsharded and --shard-dropout take at most one --ensemble")
 
-    def evaluate_ensemble(client: Client, progress: Progress) -> tuple[dict[str, Any], str]:
+    def evaluate_ensemble(client: Client, progress: Progress) -> Iterator[tuple[dict[str, Any], str]]:
         specification = client.get_specification(needs_all_fields=unsharded or shard_dropout)
-        layout = specification.ensemble
+        layout, records_per_shard = specification.ensemble, fetch_records_per_shard(client)
+        fields = layout if records_per_shard is None else fetch_declared_fields(client, layout)
+        if label is not None and label not in layout.label_names and (layout.label_names or len(ensemble) <= 1):
+            raise InvalidInputError(f"--label {label} is not in the label_names of ensemble {client.ensemble}")
+        if (unsharded or shard_dropout) and label is None and len(layout.label_names) > 1:
+            raise InvalidInputError(
+                f"--unsharded and --shard-dropout need --label, one of {', '.join(layout.label_names)}"
+            )
 
         def read_held_out() -> Iterator[pa.Table]:
-            markers = collect_markers(read_records(file, layout, file_options))
-            tables = read_records(file, layout, file_options)
+            markers = collect_markers(read_records(file, fields, file_options))
+            tables = read_records(file, fields, file_options)
             return filter(len, (remove_superseded_records(table, markers) for table in tables))
 
         def read_training_records(description: str) -> Iterator[pa.Table]:
             if records is None:
                 return track_rows(progress, download_records(client, layout.shard_count), description)
-            return track_rows(progress, read_records(records, layout, file_options), description)
+            return track_rows(progress, read_records(records, fields, file_options), description)
 
         if unsharded or shard_dropout:
             # A plug-in that is not installed here, or an invalid rate, fails before any record is read.
             for rate in [None, *learning_rate]:
                 load_model(create_unsharded_specification(specification, rate))
-        scored = score_records(client, track_rows(progress, read_held_out(), "Scoring"))
-        metrics = compute_metrics(scored.labels, scored.scores)
-        decisions = compute_decision_metrics(scored.labels, scored.predicted_labels)
-        records_per_shard = fetch_records_per_shard(client)
-        warning = describe_small_shards(layout, records_per_shard)
-        result: dict[str, Any] = {
-            **msgspec.structs.asdict(metrics),
-            **msgspec.structs.asdict(decisions),
-            "records_per_shard": records_per_shard,
-            "small_shards_warning": warning,
-            "record_count": len(scored.labels),
-            "positive_count": int(scored.labels.sum()),
-            "first_version": scored.first_version,
-            "last_version": scored.last_version,
-            "min_voting_shards": scored.min_voting_shards,
-        }
-        sections = [format_served(scored, metrics, decisions, layout.shard_count)]
-        if warning:
-            sections.append(warning)
-        if unsharded:
-            tables = read_training_records("Training one unsharded model")
-            result["unsharded"] = tune_unsharded_model(tables, read_held_out(), specification, learning_rate)
-            sections.append(format_unsharded(result["unsharded"], metrics))
-        if shard_dropout:
-            voters = train_voters(read_training_records("Training the shards"), specification)
-            result["shard_dropout"] = measure_dropout(voters, read_held_out(), specification, threshold)
-            sections.append(format_dropout(result["shard_dropout"]))
-        return result, "\n\n".join(sections)
+        outputs = score_outputs(client, track_rows(progress, read_held_out(), "Scoring"), layout)
+        selected_names = [label] if label in layout.label_names else list_measurable_names(outputs)
+        for label_index, (name, scored) in enumerate(outputs.items()):
+            if name not in selected_names:
+                continue
+            metrics = compute_metrics(scored.labels, scored.scores)
+            decisions = compute_decision_metrics(scored.labels, scored.predicted_labels)
+            warning = describe_small_shards(layout, records_per_shard)
+            result: dict[str, Any] = {
+                "ensemble": client.ensemble,
+                "label": name,
+                **msgspec.structs.asdict(metrics),
+                **msgspec.structs.asdict(decisions),
+                "records_per_shard": records_per_shard,
+                "small_shards_warning": warning,
+                "record_count": len(scored.labels),
+                "positive_count": int(scored.labels.sum()),
+                "first_version": scored.first_version,
+                "last_version": scored.last_version,
+                "min_voting_shards": scored.min_voting_shards,
+            }
+            title = f"Label {name}\n" if layout.label_names else ""
+            sections = [title + format_served(scored, metrics, decisions, layout.shard_count)]
+            if warning:
+                sections.append(warning)
+            if unsharded:
+                tables = read_training_records("Training one unsharded model")
+                result["unsharded"] = tune_unsharded_model(
+                    tables, read_held_out(), specification, learning_rate, label_index
+                )
+                sections.append(format_unsharded(result["unsharded"], metrics))
+            if shard_dropout:
+                voters = train_voters(read_training_records("Training the shards"), specification)
+                result["shard_dropout"] = measure_dropout(
+                    voters, read_held_out(), specification, threshold, label_index=label_index
+                )
+                sections.append(format_dropout(result["shard_dropout"]))
+            yield result, "\n\n".join(sections)
 
-    results = []
+    reports: list[tuple[dict[str, Any], str]] = []
     for name in ensemble or (None,):
         with open_ensemble_client(connection, name) as client, create_progress() as progress:
-            result, text = evaluate_ensemble(client, progress)
-            results.append({"ensemble": client.ensemble, **result})
+            reports += evaluate_ensemble(client, progress)
+    results = [result for result, _ in reports]
     if len(results) == 1:
-        print_result(results[0], text, json)
+        print_result(*reports[0], json)
     else:
         print_result({"ensembles": results}, format_comparison(results), json)

@@ -1,5 +1,6 @@
 """`expunge export`."""
 
+import contextlib
 import functools
 import io
 import tempfile
@@ -18,6 +19,7 @@ from expunge.cli.user_results import write_csv
 from expunge.client.sync_client import Client
 from expunge.data.kernels.parallel import map_in_threads
 from expunge.data.records.dates import DATED_EXPORT_METADATA, KEEP_UNDATED_METADATA, UNDATED
+from expunge.data.records.extra_fields import LABELS_FIELD, add_extra_columns, has_extra_values, list_extra_fields
 from expunge.data.records.schema import REVISION_FIELD, add_revision_column, get_record_schema
 from expunge.data.records.spreadsheet_cells import APOSTROPHE_ESCAPE, ESCAPE_COLUMN
 from expunge.errors import InvalidInputError
@@ -37,12 +39,21 @@ def download_shard(client: Client, directory: Path, shard_index: int) -> BinaryI
     return file
 
 
+class ExtraFieldsError(Exception):
+    """A shard has records that the schema of the file cannot hold."""
+
+
 def write_row_groups(file: BinaryIO, writer: pq.ParquetWriter) -> int:
     """Copy the Arrow stream in `file` to `writer`, and return its row count."""
     row_count = buffered_bytes = 0
     batches = []
     for batch in pa.ipc.open_stream(file):
-        batches.append(add_revision_column(batch))
+        table = add_revision_column(pa.table(batch))
+        if "labels" in writer.schema.names:
+            table = add_extra_columns(table)
+        elif has_extra_values(table):
+            raise ExtraFieldsError
+        batches += table.select(writer.schema.names).to_batches()
         row_count += len(batch)
         buffered_bytes += batch.nbytes
         if buffered_bytes >= ROW_GROUP_BYTES:
@@ -56,6 +67,8 @@ def write_row_groups(file: BinaryIO, writer: pq.ParquetWriter) -> int:
 def write_user_records(table: pa.Table, path: Path, suffix: str) -> None:
     """Write `table` to `path`, in the format that `suffix` names."""
     table = add_revision_column(table)
+    if table["label"].null_count and "labels" not in table.column_names:
+        table = table.append_column(LABELS_FIELD, pa.nulls(len(table), LABELS_FIELD.type))
     rows = table.to_pylist()
     undated_corrections = [row for row in rows if row["revision"] and row["created_at"] is None]
     if suffix not in USER_TEXT_SUFFIXES:
@@ -66,6 +79,8 @@ def write_user_records(table: pa.Table, path: Path, suffix: str) -> None:
     correctable_rows = [row for row in rows if row["record_id"] and row["created_at"] is None]
     for row in correctable_rows if suffix == ".csv" else undated_corrections:
         row["created_at"] = UNDATED
+    for row in rows if suffix != ".csv" and "labels" in table.column_names else ():
+        row["labels"] = msgspec.json.decode(row["labels"] or "{}")
     if suffix == ".json":
         path.write_bytes(msgspec.json.format(msgspec.json.encode(rows)) + b"\n")
     elif suffix == ".jsonl":
@@ -77,15 +92,29 @@ def write_user_records(table: pa.Table, path: Path, suffix: str) -> None:
 
 def export_shards(client: Client, path: Path, temporary_directory: Path) -> int:
     """Write the records of all shards to `path`, and return their number."""
-    ensemble, record_count = client.get_specification().ensemble, 0
+    ensemble = client.get_specification().ensemble
+    fields = [*get_record_schema(ensemble), REVISION_FIELD]
+    if not ensemble.label_names:
+        # Its records may still have the fields of other ensembles, even of deleted ones.
+        with contextlib.suppress(ExtraFieldsError):
+            return write_shards(client, path, temporary_directory, ensemble.shard_count, fields)
+    fields += list_extra_fields(has_text=not ensemble.feature_count)
+    return write_shards(client, path, temporary_directory, ensemble.shard_count, fields)
+
+
+def write_shards(
+    client: Client, path: Path, temporary_directory: Path, shard_count: int, fields: list[pa.Field]
+) -> int:
     download = functools.partial(download_shard, client, temporary_directory)
-    shard_files = map_in_threads(download, range(ensemble.shard_count), DOWNLOAD_THREAD_COUNT)
-    schema = get_record_schema(ensemble).append(REVISION_FIELD).with_metadata(KEEP_UNDATED_METADATA)
+    shard_files = map_in_threads(download, range(shard_count), DOWNLOAD_THREAD_COUNT)
+    schema, record_count = pa.schema(fields, KEEP_UNDATED_METADATA), 0
     # One thread encodes the file, so compression nearly doubles the export time
     # (journal/decisions/backup-and-restore.md).
-    writer = pq.ParquetWriter(path, schema, use_dictionary=["label"], compression="none", write_statistics=False)
+    writer = pq.ParquetWriter(
+        path, schema, use_dictionary=["label", "labels"], compression="none", write_statistics=False
+    )
     with writer, create_progress() as progress:
-        for shard_file in progress.track(shard_files, ensemble.shard_count, description="Exporting"):
+        for shard_file in progress.track(shard_files, shard_count, description="Exporting"):
             with shard_file:
                 record_count += write_row_groups(shard_file, writer)
     return record_count

@@ -18,8 +18,10 @@ from expunge.cli.output import create_progress, print_result
 from expunge.cli.private_file import create_private_file
 from expunge.cli.rejects_file import RejectsWriter
 from expunge.client.sync_client import Client
+from expunge.config import EnsembleConfig
 from expunge.data.records.arrow_records import VERBATIM_METADATA
 from expunge.data.records.dates import KEEP_UNDATED_METADATA
+from expunge.data.records.named_labels import get_label_matrix
 from expunge.data.records.schema import concatenate_records
 from expunge.errors import ExpungeError, ForbiddenError, InvalidInputError, UnavailableError
 from expunge.files.readers.datasets import list_record_files, list_skipped_files
@@ -50,6 +52,10 @@ class ImportResult(Struct):
     skipped_files: tuple[str, ...] = ()
     # Only for the file of one user: its record ids that now have several records of one revision.
     conflict_count: int = 0
+    # By each of the cluster's `label_names`: the rows whose `labels` have 0 for it, and those that have 1.
+    label_counts: dict[str, tuple[int, int]] = {}
+    # The rows with the field `label`.
+    single_label_count: int = 0
 
 
 def run_import_records(
@@ -69,7 +75,7 @@ def run_import_records(
     ----------
     files
         Files or directories with the columns user_id, text and label, and optionally record_id, created_at and
-        revision.
+        revision. With label_names, they may also have labels or a column for each name, weight and features.
     wait
         Return only when these records are in the vote.
     dry_run
@@ -155,6 +161,8 @@ def validate_files(
                 )
             result.record_count += len(block.records)
             result.positive_count += pc.sum(block.records["label"], min_count=0).as_py()
+            result.single_label_count += len(block.records) - block.records["label"].null_count
+            count_named_labels(block.records, source.ensemble.label_names, result.label_counts)
             if not source.ensemble.feature_count:
                 result.empty_text_count += pc.sum(pc.equal(block.records["text"], ""), min_count=0).as_py()
             ignored_columns = dict.fromkeys([*result.ignored_columns, *block.ignored_columns])
@@ -164,6 +172,12 @@ def validate_files(
             progress.update(task, description=f"Validated {result.record_count:,} records")
     source.input_checks.check_files()
     progress.update(task, total=1, completed=1)
+
+
+def count_named_labels(records: pa.Table, names: tuple[str, ...], counts: dict[str, tuple[int, int]]) -> None:
+    for name, labels in zip(names, get_label_matrix(records, EnsembleConfig(label_names=names)).T, strict=True):
+        negative_count, positive_count = counts.get(name, (0, 0))
+        counts[name] = negative_count + int((labels == 0).sum()), positive_count + int((labels == 1).sum())
 
 
 def send_records(
@@ -215,9 +229,14 @@ def describe_result(result: ImportResult, rejects_file: Path | None) -> str:
     else:
         state = "They are in the vote." if result.is_trained else "They are durable, and training follows."
         lines = [f"Imported {result.accepted:,} records. {state}"]
-    lines.append(
-        f"Labels: {result.positive_count:,} positive, {result.record_count - result.positive_count:,} negative."
-    )
+    if result.single_label_count:
+        negative_count = result.single_label_count - result.positive_count
+        lines.append(f"Labels: {result.positive_count:,} positive, {negative_count:,} negative.")
+    for name, (negative_count, positive_count) in result.label_counts.items():
+        unknown_count = result.record_count - positive_count - negative_count
+        lines.append(
+            f"Label {name}: {positive_count:,} positive, {negative_count:,} negative, {unknown_count:,} unknown."
+        )
     if result.ignored_columns:
         lines.append(
             f"Ignored columns: {', '.join(map(repr, result.ignored_columns))}. "

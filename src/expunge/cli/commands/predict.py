@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 
+from expunge.api import LabelOutput
 from expunge.cli.connection import DEFAULT_CONNECTION, ConnectionOptions, open_client
 from expunge.cli.output import print_result
 from expunge.errors import InvalidInputError
@@ -44,9 +45,12 @@ def run_predict(
         raise InvalidInputError("pass at least one TEXT")
     with open_client(connection, ensemble) as client:
         prediction = client.predict(features=parse_vectors(texts)) if features else client.predict(texts)
+    outputs = {f"{name} score": item for name, item in prediction.outputs.items()}
+    outputs = outputs or {"score": LabelOutput(prediction.scores, prediction.labels)}
     lines = [
-        f"score {score:.6f}  label {label}  {format_excerpt(text)}"
-        for score, label, text in zip(prediction.scores, prediction.labels, texts, strict=True)
+        "".join(f"{title} {item.scores[index]:.6f}  label {item.labels[index]}  " for title, item in outputs.items())
+        + format_excerpt(text)
+        for index, text in enumerate(texts)
     ]
     lines.append(f"version {prediction.version}, {prediction.voting_shards} of {prediction.total_shards} shards voting")
     print_result(prediction, "\n".join(lines), json)

@@ -126,7 +126,7 @@ def _describe_vector_length(feature_count: int) -> str:
 
 
 def describe_undeclared_label(name: str, ensemble: EnsembleConfig) -> str:
-    return f"has the name {name}, which is in no ensemble's label_names ({', '.join(ensemble.label_names)})"
+    return f"has the name {name}, which is in no ensemble's label_names ({', '.join(ensemble.label_names) or 'none'})"
 
 
 def get_record_schema(ensemble: EnsembleConfig) -> pa.Schema:
@@ -206,7 +206,7 @@ class _Converter:
         # Each item holds ascending row indexes, a field and a reason.
         self.violations: list[tuple[np.ndarray, str, str]] = []
         # The reasons of `violations` that another ensemble might not have.
-        self.undeclared_reasons = {UNREAD_LABEL_REASON}
+        self._undeclared_reasons = {UNREAD_LABEL_REASON}
         names = list_extra_columns(table) if checks.accepts_undeclared_fields else list_declared_extra_fields(ensemble)
         self._extra_names = [name for name in names if name in table.schema.names]
 
@@ -235,6 +235,18 @@ class _Converter:
         for name in self._extra_names:
             records = records.append_column(name, converters[name]())
         return records
+
+    def convert_inputs(self) -> dict[str, pa.Array]:
+        if self._ensemble.feature_count:
+            return {"features": self._convert_features()}
+        columns = {"text": self._convert_texts()}
+        return columns | ({"features": self._convert_extra_features()} if "features" in self._extra_names else {})
+
+    def raise_first_violation(self) -> None:
+        if self.violations:
+            rows, field, reason = min(self.violations, key=lambda violation: int(violation[0][0]))
+            error_type = UndeclaredFieldError if reason in self._undeclared_reasons else InvalidRecordError
+            raise error_type(self._first_row + int(rows[0]), field, reason)
 
     def _check_correction_dates(self, is_correction: np.ndarray, dates: pa.ChunkedArray) -> None:
         field = DATE_SPELLING_COLUMN if DATE_SPELLING_COLUMN in self._table.schema.names else "created_at"
@@ -319,7 +331,7 @@ class _Converter:
         if self._checks.accepts_undeclared_fields:
             return array.cast(EXTRA_FEATURES_FIELD.type)
         feature_count, has_features = self._ensemble.extra_feature_count, get_validity(array)
-        self.undeclared_reasons.add(_describe_vector_length(feature_count))
+        self._undeclared_reasons.add(_describe_vector_length(feature_count))
         values = self._convert_vectors(array, feature_count).filter(has_features).flatten()
         offsets = np.concatenate([[0], np.cumsum(has_features) * feature_count])
         return pa.LargeListArray.from_arrays(offsets, values, mask=pa.array(~has_features))
@@ -380,7 +392,7 @@ class _Converter:
         text = encode_labels(members)
         for name, _ in () if self._checks.accepts_undeclared_fields else members:
             if name not in self._ensemble.label_names:
-                self.undeclared_reasons.add(reason := describe_undeclared_label(name, self._ensemble))
+                self._undeclared_reasons.add(reason := describe_undeclared_label(name, self._ensemble))
                 raise InvalidInputError(reason)
         return text
 
@@ -442,11 +454,16 @@ def validate_records(
     """
     converter = _Converter(table, ensemble, first_row, checks)
     records = converter.convert_table()
-    if converter.violations:
-        rows, field, reason = min(converter.violations, key=lambda violation: int(violation[0][0]))
-        error_type = UndeclaredFieldError if reason in converter.undeclared_reasons else InvalidRecordError
-        raise error_type(first_row + int(rows[0]), field, reason)
+    converter.raise_first_violation()
     return records
+
+
+def validate_inputs(table: pa.Table, ensemble: EnsembleConfig) -> dict[str, pa.Array]:
+    """Return the columns of a non-empty `table` that a prediction takes, as `validate_records` would."""
+    converter = _Converter(table, ensemble, 0, DEFAULT_CHECKS)
+    columns = converter.convert_inputs()
+    converter.raise_first_violation()
+    return columns
 
 
 def find_invalid_rows(

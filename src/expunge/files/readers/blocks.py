@@ -12,6 +12,8 @@ BLOCK_BYTES = 8 * 1024**2
 
 # A marker column holds no record field, but says how to read its row: whether it is deleted or escaped.
 MARKER_PREFIX = "marker:"
+# Starts the field of a column that holds one name of `labels`.
+LABEL_PREFIX = "labels."
 
 # The index of a row in its block -> (field, reason).
 RowErrors = dict[int, tuple[str, str]]

@@ -5,11 +5,18 @@ from collections.abc import Collection, Sequence
 from functools import cache
 
 from expunge.config import EnsembleConfig
-from expunge.data.records.schema import get_input_field
+from expunge.data.records.extra_fields import list_extra_fields
+from expunge.data.records.schema import (
+    ID_FIELDS,
+    describe_undeclared_label,
+    get_input_field,
+    list_declared_extra_fields,
+)
 from expunge.data.records.spreadsheet_cells import ESCAPE_COLUMN
 from expunge.errors import InvalidInputError
-from expunge.files.readers.blocks import MARKER_PREFIX
+from expunge.files.readers.blocks import LABEL_PREFIX, MARKER_PREFIX
 from expunge.files.readers.deletions import may_mark_deletions
+from expunge.files.readers.values import is_label_field
 from expunge.files.record_mapping import RecordMapping
 
 # These names are only suggested in errors, never applied: a wrong user id column would make erasures miss.
@@ -31,22 +38,38 @@ class ColumnFinder:
         *,
         has_positions: bool = True,
         partition_names: Sequence[str] = (),
+        is_export: bool = False,
+        reads_only_inputs: bool = False,
     ) -> None:
         """Without `has_positions`, flags select by name only: the keys of JSON objects may differ in order.
 
-        `partition_names` are the columns in the names of the file's directories.
+        `partition_names` are the columns in the names of the file's directories. With `is_export`, the extra fields are
+        read even if `ensemble` does not declare them.
         """
         self._has_positions = has_positions
         self._mapping = mapping
+        self._ensemble = ensemble
+        input_field, extra_fields = get_input_field(ensemble), list_declared_extra_fields(ensemble)
+        if is_export:
+            extra_fields = [field.name for field in list_extra_fields(has_text=not ensemble.feature_count)]
+        self._required_fields = ["user_id", input_field, *([] if extra_fields else ["label"])]
+        self._fields = ["user_id", input_field, "label", "record_id", "created_at", "revision", *extra_fields]
         # Record field -> the columns that flags name for it.
-        self._selectors: dict[str, list[str]] = {}
-        self._required_fields = ["user_id", get_input_field(ensemble), "label"]
-        self._fields = [*self._required_fields, "record_id", "created_at"]
-        if mapping.revision_column != "":
-            self._fields.append("revision")
-        for field in self._fields:
-            selector = mapping.feature_columns if field == "features" else getattr(mapping, f"{field}_column")
-            if selector is not None:
+        self._selectors = _parse_label_columns(mapping, ensemble)
+        if mapping.label_columns != "":
+            self._fields += [LABEL_PREFIX + name for name in ensemble.label_names]
+        if mapping.label_columns is not None and "labels" in self._fields:
+            self._fields.remove("labels")
+        if mapping.weight_column and "weight" not in self._fields:
+            raise InvalidInputError("--weight-column needs an ensemble with label_names")
+        if reads_only_inputs:
+            self._required_fields, self._selectors = [input_field], {}
+            self._fields = [field for field in self._fields if field in (*ID_FIELDS, "text", "features")]
+        for field in list(self._fields):
+            selector = mapping.feature_columns if field == "features" else getattr(mapping, f"{field}_column", None)
+            if selector == "" and field in ("revision", "label", *extra_fields) and field not in self._required_fields:
+                self._fields.remove(field)
+            elif selector is not None:
                 self._selectors[field] = selector.split(",") if field == "features" else [selector]
         # Record field -> the partition that holds it, unless the file has such a column.
         self.partitions = {
@@ -83,7 +106,16 @@ class ColumnFinder:
             if all(matches):
                 columns[field] = [indexes[0] for indexes in matches]
         used_indexes = {index for indexes in columns.values() for index in indexes}
+        reads_named_labels = any(field.startswith(LABEL_PREFIX) for field in self._fields)
         for index, name in enumerate(names):
+            if (
+                reads_named_labels
+                and not self._mapping.label_columns
+                and index not in used_indexes
+                and name.startswith(LABEL_PREFIX)
+            ):
+                label_name = name.removeprefix(LABEL_PREFIX)[:63]
+                raise InvalidInputError(f"field labels: {describe_undeclared_label(label_name, self._ensemble)}")
             if index not in used_indexes and self.is_marker(name):
                 columns.setdefault(get_marker_key(name), []).append(index)
         return columns
@@ -96,14 +128,17 @@ class ColumnFinder:
         return not (self._mapping.keep_deleted_rows or is_pandas_index or is_ignored) and may_mark_deletions(name)
 
     def find_missing_fields(self, names: Sequence[str]) -> list[str]:
-        """Return the fields that are required or named by a flag, and that `names` lack."""
-        return [
-            field
-            for field in self._fields
-            if (field in self._required_fields or field in self._selectors)
-            and field not in self.partitions
-            and not all(self._match_field(names, field))
+        """Return the fields that are required or named by a flag, and that `names` lack. One label field must exist."""
+        absent_fields = [
+            field for field in self._fields if field not in self.partitions and not all(self._match_field(names, field))
         ]
+        missing_fields = [
+            field for field in absent_fields if field in self._required_fields or field in self._selectors
+        ]
+        lacks_labels = "user_id" in self._required_fields and set(filter(is_label_field, self._fields)) <= set(
+            absent_fields
+        )
+        return missing_fields + ["labels"] * (lacks_labels and not any(map(is_label_field, missing_fields)))
 
     def _match_numeric_selectors(self, names: Sequence[str]) -> dict[str, list[int]]:
         if not self._has_positions:
@@ -115,7 +150,25 @@ class ColumnFinder:
     def _match_field(self, names: Sequence[str], field: str) -> list[list[int]]:
         if field in self._selectors:
             return [match_selector(names, selector, self._has_positions) for selector in self._selectors[field]]
-        return [_match_name(names, field)]
+        if not field.startswith(LABEL_PREFIX):
+            return [_match_name(names, field)]
+        # A column with only the label's name counts too, unless that is a record field or the file has `labels`.
+        name, indexes = field.removeprefix(LABEL_PREFIX), match_selector(names, field, has_positions=False)
+        if indexes or _match_name(self._fields, name) or ("labels" in self._fields and _match_name(names, "labels")):
+            return [indexes]
+        return [match_selector(names, name, has_positions=False)]
+
+
+def _parse_label_columns(mapping: RecordMapping, ensemble: EnsembleConfig) -> dict[str, list[str]]:
+    selectors: dict[str, list[str]] = {}
+    for item in mapping.label_columns.split(",") if mapping.label_columns else ():
+        name, _, selector = item.strip().partition("=")
+        if name not in ensemble.label_names:
+            raise InvalidInputError(f"--label-columns {describe_undeclared_label(name, ensemble)}")
+        if LABEL_PREFIX + name in selectors:
+            raise InvalidInputError(f"--label-columns has the name {name} more than once")
+        selectors[LABEL_PREFIX + name] = [selector or name]
+    return selectors
 
 
 def get_marker_key(name: str) -> str:
@@ -183,6 +236,8 @@ def resolve_numeric_selectors(
 
 
 def _get_flag(field: str) -> str:
+    if field != "label" and is_label_field(field):
+        return "--label-columns"
     return "--feature-columns" if field == "features" else f"--{field.replace('_', '-')}-column"
 
 
@@ -190,8 +245,9 @@ def _describe_missing_fields(names: Sequence[str], missing_fields: list[str], ha
     flags = []
     for field in missing_fields:
         similar_names = [name for name in names if normalize_name(name) in SIMILAR_NAMES.get(field, ())]
+        placeholder = "NAME=COLUMN" if field != "label" and is_label_field(field) else "COLUMN"
         flags.append(
-            f"{_get_flag(field)} {similar_names[0] if similar_names and count_known_names(names) else 'COLUMN'}"
+            f"{_get_flag(field)} {similar_names[0] if similar_names and count_known_names(names) else placeholder}"
         )
     selector_kinds = "a name, or a position from 1" if has_positions else "a name"
     message = f"no column for {', '.join(missing_fields)}. Give {' '.join(flags)} ({selector_kinds})."

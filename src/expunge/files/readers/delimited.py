@@ -36,7 +36,7 @@ from expunge.files.readers.second_headers import (
 )
 from expunge.files.readers.text_dumps import DUMP_ADVICE, convert_escapes, match_escapes, match_needless_quotes
 from expunge.files.readers.text_files import ENCODING_ADVICE, MAX_ROW_BYTES, open_text_file
-from expunge.files.readers.values import LabelConverter
+from expunge.files.readers.values import LabelConverter, is_label_field
 from expunge.files.record_mapping import RecordMapping
 
 if TYPE_CHECKING:
@@ -134,7 +134,7 @@ def _find_header(lines: list[bytes], finder: ColumnFinder, mapping: RecordMappin
             else:
                 line_candidates.append(_Header([""] * len(names), delimiter, 0))
         matches = [header for header in line_candidates if not finder.find_missing_fields(header.names)]
-        if len(matches) > 1:
+        if any(header.names != matches[0].names for header in matches):
             raise InvalidInputError(f"line {line_index + 1} fits several field separators; give --delimiter")
         if matches:
             return matches[0]
@@ -153,12 +153,13 @@ def _create_reader(lines: Iterable[bytes], delimiter: str, mapping: RecordMappin
 
 def _check_title(lines: list[bytes], layout: _Layout) -> None:
     """Refuse a record among `lines`, which end with the header and are skipped. A sorted file may have some."""
-    labels, label_indexes = layout.labels, layout.columns.get("label", [])
+    labels = layout.labels
+    label_indexes = {field: indexes[0] for field, indexes in layout.columns.items() if is_label_field(field)}
     names, id_selector = layout.header.names, layout.mapping.user_id_column or ""
     # Positions match any row. pandas numbers unnamed columns from 0.
     is_known_header = count_known_names(names) or names == list(map(str, range(len(names))))
     may_be_record = lines and id_selector.isdecimal() and not is_known_header
-    if may_be_record and any(labels.is_valid_label(names[index]) for index in label_indexes):
+    if may_be_record and any(labels.is_label_cell(field, names[index]) for field, index in label_indexes.items()):
         raise InvalidInputError(
             f"line {len(lines)} has a valid label, but would be skipped as the header; add --no-header if it is a"
             " record, or else give --user-id-column by name"
@@ -167,7 +168,7 @@ def _check_title(lines: list[bytes], layout: _Layout) -> None:
         with suppress(csv.Error):
             cells = next(_create_reader(lines[line_index:], layout.header.delimiter, layout.mapping))
             if len(cells) == len(layout.header.names) and all(
-                labels.is_valid_label(cells[index]) for index in label_indexes
+                labels.is_label_cell(field, cells[index]) for field, index in label_indexes.items()
             ):
                 raise InvalidInputError(
                     f"line {line_index + 1} is a record, but the header is at line {len(lines)}; put it first"

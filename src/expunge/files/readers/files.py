@@ -3,7 +3,7 @@
 import json
 import shlex
 from collections.abc import Iterator
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -45,6 +45,7 @@ from expunge.files.readers.dates import AMBIGUOUS_NUMBER_REASON, convert_dates, 
 from expunge.files.readers.deletions import find_deleted_row
 from expunge.files.readers.escapes import remove_escapes
 from expunge.files.readers.exports import is_user_export, read_export_checks
+from expunge.files.readers.extra_columns import convert_extra_columns
 from expunge.files.readers.formats import detect_file_format
 from expunge.files.readers.id_scans import IdScan, has_exact_integer
 from expunge.files.readers.input_checks import FileChecks, InputChecks
@@ -54,7 +55,7 @@ from expunge.files.readers.parquet import split_parquet_file
 from expunge.files.readers.rounded_columns import RoundedColumnCheck
 from expunge.files.readers.second_headers import check_single_table
 from expunge.files.readers.totals import TOTAL_LABEL, TOTAL_REASON, ends_with_total
-from expunge.files.readers.values import LabelConverter, convert_features
+from expunge.files.readers.values import LabelConverter, convert_features, is_label_field
 from expunge.files.record_mapping import RecordMapping
 
 
@@ -92,12 +93,14 @@ def read_blocks(
     """
     labels, own_checks = LabelConverter(mapping), InputChecks()
     file_checks = (input_checks or own_checks).add_file(path, root or path)
-    try:
+    with translate_file_errors(path, mapping):
         file_format = mapping.format or detect_file_format(path)
         checks = RecordChecks(mapping.verbatim_ids, is_ingest)
         if file_format == "parquet":
             checks = read_export_checks(path, checks)
-        finder, partition_values = _create_finder(path, root or path, file_format, ensemble, mapping)
+        finder, partition_values = _create_finder(
+            path, root or path, file_format, ensemble, mapping, checks.accepts_undeclared_fields
+        )
         is_delimited = file_format not in ("parquet", "jsonl")
         column_checks = list(map(RoundedColumnCheck, ID_FIELDS)) if is_delimited and not mapping.verbatim_ids else []
         scans = [IdScan(partial(_parse_files, {path: root or path}, ensemble, mapping))]
@@ -113,26 +116,34 @@ def read_blocks(
             block = _add_partitions(block, finder, partition_values)
             return _validate_block(block, ensemble, mapping, labels, checks, check_rows, file_checks, scans)
 
-        blocks = map_in_threads(read_block, _split_file(path, file_format, finder, mapping))
+        blocks = map_in_threads(read_block, split_file(path, file_format, finder, mapping))
         yield from check_single_table(blocks)
         for column_check in column_checks:
             column_check.check_column()
         file_checks.check_columns()
-    except UnicodeError:
-        raise InvalidInputError(f"{path}: the text is not in --encoding {mapping.encoding}") from None
-    except (InvalidInputError, OSError, pa.ArrowException) as error:
-        raise InvalidInputError(f"{path}: {error}") from error
     if input_checks:
         input_checks.total.add_evidence(file_checks)
     own_checks.check_files()
 
 
+@contextmanager
+def translate_file_errors(path: Path, mapping: RecordMapping) -> Iterator[None]:
+    try:
+        yield
+    except UnicodeError:
+        raise InvalidInputError(f"{path}: the text is not in --encoding {mapping.encoding}") from None
+    except (InvalidInputError, OSError, pa.ArrowException) as error:
+        raise InvalidInputError(f"{path}: {error}") from error
+
+
 def _create_finder(
-    path: Path, root: Path, file_format: str, ensemble: EnsembleConfig, mapping: RecordMapping
+    path: Path, root: Path, file_format: str, ensemble: EnsembleConfig, mapping: RecordMapping, is_export: bool = False
 ) -> tuple[ColumnFinder, dict[str, str | None]]:
     """Return the ColumnFinder and the partition values of `path`."""
     values = read_partition_values(path, root)
-    return ColumnFinder(ensemble, mapping, has_positions=file_format != "jsonl", partition_names=list(values)), values
+    return ColumnFinder(
+        ensemble, mapping, has_positions=file_format != "jsonl", partition_names=list(values), is_export=is_export
+    ), values
 
 
 def _parse_files(paths: dict[Path, Path], ensemble: EnsembleConfig, mapping: RecordMapping) -> Iterator[ParsedBlock]:
@@ -142,11 +153,11 @@ def _parse_files(paths: dict[Path, Path], ensemble: EnsembleConfig, mapping: Rec
         with suppress(UnicodeError, InvalidInputError, OSError, pa.ArrowException):
             file_format = mapping.format or detect_file_format(path)
             finder, partition_values = _create_finder(path, paths[path], file_format, ensemble, mapping)
-            for parse in _split_file(path, file_format, finder, mapping):
+            for parse in split_file(path, file_format, finder, mapping):
                 yield _add_partitions(parse(), finder, partition_values)
 
 
-def _split_file(path: Path, file_format: str, finder: ColumnFinder, mapping: RecordMapping) -> Iterator[BlockParser]:
+def split_file(path: Path, file_format: str, finder: ColumnFinder, mapping: RecordMapping) -> Iterator[BlockParser]:
     if file_format == "parquet":
         return split_parquet_file(path, finder)
     if file_format == "jsonl":
@@ -200,6 +211,9 @@ def _validate_block(
 ) -> RecordBlock:
     _apply_markers(block, mapping)
     errors: RowErrors = {}
+    if ensemble.label_names and not any(map(is_label_field, block.columns)):
+        # These JSON rows omit every label, unlike others of their file.
+        block.columns["labels"] = [pa.nulls(len(block.positions), pa.large_string())]
     table = _convert_columns(block, get_record_schema(ensemble), mapping, labels, file_checks, scans, errors)
     checked_fields = [] if mapping.verbatim_ids or checks.is_export else list(ID_FIELDS)
     if checked_fields and is_user_export(block, table):
@@ -268,6 +282,7 @@ def _convert_columns(
 ) -> pa.Table:
     """Return the fields of `schema`, not yet validated, and add the rows with an unknown spelling to `errors`."""
     arrays = {}
+    extra_arrays = convert_extra_columns(block, labels, "text" in schema.names, errors)
     if "revision" in block.columns:
         schema = schema.append(REVISION_FIELD)
     for field in schema.names:
@@ -281,7 +296,7 @@ def _convert_columns(
             if not pa.types.is_decimal(array.type):
                 array = decode_column(array, file_checks.uuid_checks.get(field))
             if field == "label":
-                array, reasons = labels.convert_labels(array)
+                array, reasons = labels.convert_labels(array, is_required="labels" not in extra_arrays)
             elif field == "created_at":
                 if "revision" in block.columns and is_string_column(array):
                     arrays[DATE_SPELLING_COLUMN] = array
@@ -306,7 +321,7 @@ def _convert_columns(
             if reason == AMBIGUOUS_NUMBER_REASON:
                 raise InvalidInputError(f"{block.position_unit} {block.positions[index]}, field {field}: {reason}")
             errors.setdefault(index, (field, reason))
-    return pa.table(arrays)
+    return pa.table(arrays | extra_arrays)
 
 
 def _replace_with_null(column: pa.Array, is_null: pa.Array) -> pa.Array:

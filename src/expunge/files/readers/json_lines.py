@@ -24,10 +24,19 @@ import pyarrow.json
 
 from expunge.data.kernels.columns import get_contiguous_array
 from expunge.data.records.json_strings import REPEATED_KEY_REASON, decode_replacing_surrogates
+from expunge.data.records.named_labels import LABELS_REASON
 from expunge.data.records.rounded_ids import MIN_UNSAFE_INTEGER, find_rounded_integers
 from expunge.data.records.schema import ID_FIELDS
 from expunge.errors import InvalidInputError
-from expunge.files.readers.blocks import BLOCK_BYTES, MARKER_PREFIX, BlockParser, ParsedBlock, RejectedRow, RowErrors
+from expunge.files.readers.blocks import (
+    BLOCK_BYTES,
+    LABEL_PREFIX,
+    MARKER_PREFIX,
+    BlockParser,
+    ParsedBlock,
+    RejectedRow,
+    RowErrors,
+)
 from expunge.files.readers.columns import ColumnFinder, list_ignored_columns
 from expunge.files.readers.text_files import ENCODING_ADVICE, MAX_ROW_BYTES, open_text_file
 from expunge.files.record_mapping import RecordMapping
@@ -49,12 +58,18 @@ _FIELD_TYPES: dict[str, tuple[tuple[type, ...], str]] = {
     "created_at": ((int, float), "must be a string or a Unix time"),
     "revision": ((int, float), "must be an integer"),
     "features": ((int, float, list), "must hold numbers"),
+    "labels": ((dict,), LABELS_REASON),
+    "weight": ((int, float), "must be a number"),
 }
 _MARKER_TYPES = (int, float, bool, list, dict), ""
 # The type wrappers of MongoDB, DynamoDB and Avro. Any other key may be user data, which an error must not show.
 _WRAPPER_KEY = re.compile(r"\$[a-zA-Z]{3,16}|S|N|BOOL|string|long|int")
 _KEY_END = re.compile(rb'"\s*:')
 _ARROW_TYPES = {str: pa.large_string(), type(None): pa.large_string(), int: pa.int64(), bool: pa.bool_()}
+
+
+def _get_field_types(field: str) -> tuple[tuple[type, ...], str]:
+    return _FIELD_TYPES.get("label" if field.startswith(LABEL_PREFIX) else field, _MARKER_TYPES)
 
 
 def split_json_lines_file(path: Path, finder: ColumnFinder, mapping: RecordMapping) -> Iterator[BlockParser]:
@@ -125,10 +140,7 @@ def _parse_uniform_rows(finder: ColumnFinder, data: bytes, first_line_number: in
     for field, indexes in column_indexes.items():
         if field in ID_FIELDS:
             rounded_rows[field] = _find_rounded_rows(table.column(indexes[0]))
-        if any(
-            type(values[index]) not in (str, type(None), *_FIELD_TYPES.get(field, _MARKER_TYPES)[0])
-            for index in indexes
-        ):
+        if any(type(values[index]) not in (str, type(None), *_get_field_types(field)[0]) for index in indexes):
             return None
         columns[field] = [get_contiguous_array(table.column(index)).cast(pa.large_string()) for index in indexes]
     positions = first_line_number + np.arange(table.num_rows)
@@ -148,10 +160,12 @@ def _find_rounded_rows(ids: pa.ChunkedArray) -> list[int] | None:
 
 
 def _list_repeated_keys(line: bytes, row: dict[str, Any]) -> list[str]:
-    """Return the keys of `row` that occur more than once in `line`, from which it was decoded."""
-    if len(_KEY_END.findall(line)) <= len(row):
+    """Return the keys of `row` that occur more than once in `line`, its source, or whose object repeats a key."""
+    if len(_KEY_END.findall(line)) <= len(row) + sum(len(value) for value in row.values() if type(value) is dict):
         return []
-    keys = Counter(key for key, _ in json.loads(line, parse_int=str, object_pairs_hook=list))
+    members = json.loads(line, parse_int=str, object_pairs_hook=tuple)
+    keys = Counter(key for key, _ in members)
+    keys.update(key for key, value in members if type(value) is tuple and len(dict(value)) < len(value))
     return [key for key, count in keys.items() if count > 1]
 
 
@@ -214,11 +228,13 @@ def _describe_wrapper(value: dict[str, Any]) -> str:
 
 def _create_column(field: str, values: list[Any], errors: RowErrors) -> pa.Array:
     """Return `values` as a CSV file would spell them, and add the rows of a wrong JSON type to `errors`."""
-    accepted_types, reason = _FIELD_TYPES.get(field, _MARKER_TYPES)
+    accepted_types, reason = _get_field_types(field)
     if set(map(type, values)) <= {str, type(None)}:
         return pa.array(values, pa.large_string())
     for index, value in enumerate(values):
-        if type(value) in accepted_types:
+        if field == "labels" and type(value) is dict:
+            values[index] = msgspec.json.encode(value).decode()
+        elif type(value) in accepted_types:
             values[index] = str(value).lower() if type(value) is bool else str(value)
         elif type(value) is not str and value is not None:
             errors.setdefault(index, (field, _describe_wrapper(value) if type(value) is dict else reason))

@@ -16,7 +16,7 @@ from expunge.data.records.dates import NULL_SPELLINGS
 from expunge.errors import InvalidInputError
 from expunge.files.readers.blocks import RecordBlock
 from expunge.files.readers.columns import normalize_name
-from expunge.files.readers.values import LabelConverter
+from expunge.files.readers.values import LabelConverter, is_label_field
 
 # An address, a long number, a UUID or a date. No heading has that.
 _VALUE_PATTERN = r"@|\d.*\d.*\d.*\d"
@@ -32,11 +32,12 @@ def match_headers(cells: dict[str, pa.Array], labels: LabelConverter, known_name
     `known_names` are normalized column names.
     """
     lacks_label = np.zeros(len(next(iter(cells.values()), [])), np.bool_)
-    if "label" in cells:
-        lacks_label = _match_headings(cells["label"], labels)
+    label_fields = set(filter(is_label_field, cells))
+    for field in label_fields:
+        lacks_label |= _match_headings(field, cells[field], labels)
     # Two signs of these make a header: no label, and each cell that is a column name.
     sign_counts = lacks_label.astype(np.int8)
-    for field in cells.keys() - {"label", "text"}:
+    for field in cells.keys() - {*label_fields, "text"}:
         # For speed, this skips the commonest ids and dates, which have a digit as their third character.
         has_digit = pc.ascii_is_decimal(pc.utf8_slice_codeunits(cells[field], 2, 3))
         _count_names(cells[field], np.flatnonzero(pc.invert(has_digit)), known_names, sign_counts)
@@ -48,7 +49,7 @@ def match_headers(cells: dict[str, pa.Array], labels: LabelConverter, known_name
     return is_header
 
 
-def _match_headings(cells: pa.Array, labels: LabelConverter) -> np.ndarray:
+def _match_headings(field: str, cells: pa.Array, labels: LabelConverter) -> np.ndarray:
     """Return whether each of the label column's `cells` may be a heading. Among 0 and 1, so may the label `y`."""
     spellings = cells.unique()
     has_numbers = pc.any(pc.ascii_is_decimal(spellings)).as_py()
@@ -56,7 +57,7 @@ def _match_headings(cells: pa.Array, labels: LabelConverter) -> np.ndarray:
         text
         for text in spellings.to_pylist()
         if text.strip().lower() not in NULL_SPELLINGS
-        and (not labels.is_valid_label(text) or (has_numbers and _is_letter(text)))
+        and (not labels.is_label_cell(field, text) or (has_numbers and _is_letter(text)))
     ]
     return np.asarray(pc.is_in(cells, pa.array(headings, cells.type)))
 

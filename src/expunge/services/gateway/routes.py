@@ -16,8 +16,9 @@ from starlette.responses import Response
 
 from expunge import api, formats, protocol
 from expunge.api import create_erasure_info
-from expunge.catalog import get_ensemble_id, get_local_index
+from expunge.catalog import get_ensemble_id, get_layouts, get_local_index
 from expunge.config import TrainingSpecification
+from expunge.data.records.extra_fields import merge_record_fields
 from expunge.data.records.json_records import RecordsBody
 from expunge.errors import NotFoundError, UnavailableError
 from expunge.services.gateway.backups import BackupRoutes
@@ -211,7 +212,10 @@ class CoreRoutes:
 
     async def get_ingest_rules(self, request: Request) -> Response:
         """Return the settings besides the specification that decide whether a record is valid."""
-        has_retention, fields = await self.ingestor.fetch_has_retention(), await self.ingestor.fetch_declared_fields()
+        with contextlib.suppress(UnavailableError):
+            await self._context.fetch_catalog(SPECIFICATION_TIMEOUT_SECONDS)
+        fields = merge_record_fields(self._context.ensemble, get_layouts(self._context.catalog.ensembles).values())
+        has_retention = await self.ingestor.fetch_has_retention()
         rules = api.IngestRules(
             fields.user_id_pattern,
             has_retention,
