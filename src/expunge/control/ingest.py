@@ -44,8 +44,8 @@ class OpenIngestAttempt:
     expiry_time: float
     is_bulk: bool = False
     cutoff_day: int = 0
-    # The user prefixes of each entry that was admitted after `filtered_sequence`, in order.
-    erased_prefixes: list[frozenset[int]] = field(default_factory=list)
+    # The user prefixes of each entry that was admitted after `filtered_sequence`, in order. None stands for all.
+    erased_prefixes: list[frozenset[int] | None] = field(default_factory=list)
 
 
 def _decode_prefixes(data: bytes, item_size: int) -> frozenset[int]:
@@ -133,15 +133,19 @@ class IngestTracker:
         """Call this for every entry, in order."""
         if not self.attempts and not self._batch_prefixes:
             return
-        erased_prefixes = _decode_prefixes(b"".join(item.tombstones for item in entry.erasures), TOMBSTONE_BYTES)
+        # A wave's entry is assumed to match. Its retrains compact the batches, so a comparison would only take time.
+        erased_prefixes = None
+        if sum(len(item.tombstones) for item in entry.erasures) <= MAX_BATCH_USER_COUNT * TOMBSTONE_BYTES:
+            erased_prefixes = _decode_prefixes(b"".join(item.tombstones for item in entry.erasures), TOMBSTONE_BYTES)
         for attempt in self.attempts.values():
             attempt.erased_prefixes.append(erased_prefixes)
         for batch in list(self._batch_prefixes):
             self._advance_filtered_sequence(batch, erased_prefixes)
 
-    def _advance_filtered_sequence(self, batch: UncompactedBatch, erased_prefixes: frozenset[int]) -> None:
+    def _advance_filtered_sequence(self, batch: UncompactedBatch, erased_prefixes: frozenset[int] | None) -> None:
         """`erased_prefixes` are those of the entry after the batch's `filtered_sequence`."""
-        if batch in self._batch_prefixes and self._batch_prefixes[batch].isdisjoint(erased_prefixes):
+        prefixes = self._batch_prefixes.get(batch)
+        if prefixes is not None and erased_prefixes is not None and prefixes.isdisjoint(erased_prefixes):
             batch.record.filtered_sequence += 1
         else:
             self._forget_prefixes(batch)

@@ -122,10 +122,10 @@ class ShardTransitions:
 
     def record_new_records(self, shards: Iterable[Shard], now: float) -> None:
         for shard in shards:
-            if shard.untrained_time is None or len(shard.batches) in (1, MAX_SHARD_BATCHES):
-                self.changed_shards[shard] = None
             if shard.untrained_time is None:
-                shard.untrained_time = now
+                shard.untrained_time, self.changed_shards[shard] = now, None
+            elif (batch_count := len(shard.batches)) == 1 or batch_count == MAX_SHARD_BATCHES:
+                self.changed_shards[shard] = None
 
     def record_lost_model(self, shard: Shard) -> None:
         """The shard keeps voting on the predictors that have loaded the model, until a train job replaces it."""

@@ -3,6 +3,7 @@
 import pytest
 
 from expunge import protocol
+from expunge.control.ingest import MAX_BATCH_USER_COUNT
 from tests.support.control import ControlDriver
 
 ERASED_PREFIX = 7
@@ -32,6 +33,21 @@ def test_purge_waits_only_for_a_batch_that_may_hold_the_user(user_prefixes, expe
         driver.ingest_batch([0, 1], attempt, user_prefixes=user_prefixes)
     purge_shard(driver, 0)
     assert (len(driver.machine.ingest.batches), driver.get_state(erasure_id)) == (1, expected_state)
+
+
+@pytest.mark.parametrize("is_ingest_open", [False, True])
+def test_purge_of_a_wave_waits_for_a_batch_whose_users_are_not_compared(is_ingest_open):
+    driver = ControlDriver(trainer_count=4)
+    (attempt,) = driver.run_iteration(protocol.OpenIngest())
+    if not is_ingest_open:
+        driver.ingest_batch([0, 1], attempt, user_prefixes=[ERASED_PREFIX])
+    erasure_id = driver.erase(*[0] * (MAX_BATCH_USER_COUNT + 1), user_prefix=ERASED_PREFIX)
+    if is_ingest_open:
+        driver.ingest_batch([0, 1], attempt, user_prefixes=[ERASED_PREFIX])
+    purge_shard(driver, 0)
+    assert driver.get_state(erasure_id) == "retrained"
+    purge_shard(driver, 1)
+    assert driver.get_state(erasure_id) == "purged"
 
 
 def test_new_leader_assumes_that_a_batch_holds_any_user():

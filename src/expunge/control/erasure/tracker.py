@@ -461,11 +461,11 @@ class ErasureTracker:
         while self._copied_statuses:
             copied = self._copied_statuses.popleft()
             erasure = self.unfinished[copied.id]
-            if copied != _create_pending_status(erasure):  # It has changed during the write.
+            changes = _compute_pending_changes(erasure)
+            if copied != replace(erasure.record.status, **changes):  # It has changed during the write.
                 self.uncopied[copied.id] = erasure
                 continue
             self.uncopied.pop(copied.id, None)
-            changes = _compute_pending_changes(erasure)
             deadline_at = copied.received_at + (copied.deadline_seconds or self._deadline_seconds)
             is_late = unix_time > deadline_at and copied.id not in self._reacknowledged_ids
             if is_late and changes.get("acknowledged_at", math.inf) <= deadline_at and not copied.late_acknowledged_at:
@@ -578,8 +578,12 @@ def _sum_results(status: ErasureStatus, results: list[ShardResult]) -> tuple[int
     """Return the matched records and the unmatched ids. Each ensemble counts the same records, so the highest holds."""
     if not status.ensembles:
         # An ensemble that was created after the admission never held the records, and reports their ids as unmatched.
-        results = [result for result in results if result.ensemble_id == DEFAULT_ENSEMBLE_ID]
-        return sum(result.matched_records for result in results), sum(result.unmatched_count for result in results)
+        record_count = unmatched_count = 0
+        for result in results:
+            if result.ensemble_id == DEFAULT_ENSEMBLE_ID:
+                record_count += result.matched_records
+                unmatched_count += result.unmatched_count
+        return record_count, unmatched_count
     totals: dict[int, tuple[int, int]] = {}
     for result in results:
         record_count, id_count = totals.get(result.ensemble_id, (0, 0))
@@ -590,5 +594,5 @@ def _sum_results(status: ErasureStatus, results: list[ShardResult]) -> tuple[int
 
 
 def _pop_erasures(erasures: deque[Erasure], sequence: int) -> Iterator[Erasure]:
-    while erasures and erasures[0].sequence <= sequence:
+    while erasures and erasures[0].record.status.sequence <= sequence:
         yield erasures.popleft()

@@ -27,7 +27,8 @@ from expunge.protocol import SubmitErasures
 
 MAX_ENTRY_TOMBSTONES = 200_000
 MAX_ENTRY_ERASURES = 4000
-MAX_QUEUED_TOMBSTONES = 2_000_000
+# About 200 MB. A refused list is sent again after a pause, in which the retrains start without it.
+MAX_QUEUED_TOMBSTONES = 6_000_000
 MAX_UNFINISHED_ERASURES = 500_000
 
 

@@ -10,6 +10,7 @@ from collections import Counter, defaultdict, deque
 from dataclasses import dataclass, field
 
 import msgspec
+import numpy as np
 from msgspec import Struct
 
 from expunge.format_versions import CONTROL_STATE_FORMAT
@@ -31,6 +32,8 @@ BATCH_PREFIX = "batch/"
 ERASURE_PREFIX = "erasure/"
 RESULT_PREFIX = "result/"
 UNREAD_DATA_KEY = "unread-data"
+# NumPy decodes shard indexes faster from this size on.
+_MIN_VECTORIZED_BYTES = 512
 
 
 class HeaderRecord(Struct, array_like=True):
@@ -332,7 +335,9 @@ def create_erasure_record(erasure: LedgerErasure, sequence: int) -> ErasureRecor
 
 def decode_shard_indexes(data: bytes) -> list[int]:
     """Return the distinct little-endian uint16 values of `data` in ascending order."""
-    return sorted(set(array("H", data)))
+    if len(data) < _MIN_VECTORIZED_BYTES:
+        return sorted(set(array("H", data)))
+    return list(np.flatnonzero(np.bincount(np.frombuffer(data, "<u2"))).tolist())
 
 
 def encode_shard_indexes(indexes: list[int]) -> bytes:
