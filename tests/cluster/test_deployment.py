@@ -50,6 +50,7 @@ def test_only_the_first_three_nodes_run_controllers_and_etcd(stored_deployment):
         "ledger": 3,
         "grantor": 3,
         "reducer": 4,
+        "agent": 4,
         "predictor": 4,
         "trainer": 12,
         "controller": 3,
@@ -173,7 +174,7 @@ def test_node_runs_only_its_own_roles_in_its_own_directory(tmp_path, write_confi
     config_path = write_config("[cluster]\nallow_plaintext = true\n" + NODES.replace("127.0.0.2", "b.example"))
     deployment = resolve_node_deployment(tmp_path / "data", config_path, "a", ("store", "predictor"))
     processes = [(process.node.name, process.role) for process in deployment.list_processes()]
-    assert processes == [("a", role) for role in ("store", "predictor", "ledger", "reducer", "grantor")]
+    assert processes == [("a", role) for role in ("store", "predictor", "ledger", "reducer", "grantor", "agent")]
     store_deployment(deployment, "model-1")
     with pytest.raises(InvalidInputError, match="belongs to `expunge node --name a`"):
         resolve_node_deployment(tmp_path / "data", config_path, "b")

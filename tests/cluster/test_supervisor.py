@@ -32,7 +32,8 @@ SMALL_CONFIG = "[ensemble]\nshard_count = 2\n[training]\nslots_per_node = 1\n"
 
 def list_pids(cluster, node=None):
     description = cluster.read_description()
-    return {process.pid for process in (*description.processes, *description.grantors) if node in (None, process.node)}
+    processes = (*description.processes, *description.grantors, *description.agents)
+    return {process.pid for process in processes if node in (None, process.node)}
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="SCHED_IDLE exists only on Linux")

@@ -218,7 +218,7 @@ class Deployment:
         ]
 
     def _list_process_roles(self) -> tuple[ProcessRole, ...]:
-        return (*self.roles, "ledger", "reducer", "grantor") if "store" in self.roles else self.roles
+        return (*self.roles, "ledger", "reducer", "grantor", "agent") if "store" in self.roles else self.roles
 
     def _count_processes(self, role: ProcessRole, is_quorum_node: bool) -> int:
         cluster = self.config.cluster
@@ -226,6 +226,7 @@ class Deployment:
             "gateway": 1,
             "store": 1,
             "reducer": int(not self.is_restoring),
+            "agent": int(not self.is_restoring),
             "ledger": int(is_quorum_node),
             "grantor": int(is_quorum_node and not self.is_restoring),
             "controller": int(is_quorum_node),

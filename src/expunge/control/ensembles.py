@@ -32,7 +32,7 @@ from expunge.control.state.catalog_history import CatalogHistory
 from expunge.control.state.entities import Shard
 from expunge.control.state.shard_table import CATALOG_KEY
 from expunge.control.state.skipped_attempts import CLOCK_START_SECONDS
-from expunge.control.versions.activation import PredictorRegistry
+from expunge.control.versions.predictors import PredictorRegistry
 from expunge.control.versions.tracker import VersionTracker
 from expunge.errors import ConflictError, EnsembleBusyError, InvalidInputError, NotFoundError, PromotionPendingError
 from expunge.formats import EPOCH_SHIFT

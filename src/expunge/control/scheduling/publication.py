@@ -15,7 +15,8 @@ from expunge.control.scheduling.job_classes import ClusterConditions
 from expunge.control.shards import ShardTransitions
 from expunge.control.state.entities import Attempt, Shard
 from expunge.control.state.write_batch import WriteBatch
-from expunge.control.versions.activation import Announcement, PredictorRegistry
+from expunge.control.versions.activation import Announcement
+from expunge.control.versions.predictors import PredictorRegistry
 from expunge.formats import Voter
 
 # Up to this limit, the interval between groups is a multiple of the time that the predictors took to load the last.
@@ -103,7 +104,7 @@ class ModelPublisher:
         if self._load_seconds > MAX_INDIVIDUAL_PREFETCH_SECONDS and self._expects_last_job():
             self._publish_complete_wave(now, unix_time)
         self._publish_loaded_models(now, unix_time)
-        if self._announce_models(now) and not self._predictors.list_serving():
+        if self._announce_models(now) and not self._predictors.serving_count:
             self._publish_loaded_models(now, unix_time)
 
     def _expects_last_job(self) -> bool:
@@ -134,11 +135,10 @@ class ModelPublisher:
     def _publish_loaded_models(self, now: float, unix_time: float) -> None:
         if not (announced := self._attempts.announced):
             return
-        numbers = [
-            item.poll.loaded_prefetch_number for item in self._predictors.list_responsive(now) if item.is_serving
-        ]
-        loaded_number = min(numbers, default=math.inf)
-        is_half_loaded = 2 * sum(number >= self._group_number for number in numbers) >= len(numbers)
+        counts = self._predictors.count_loaded_prefetch_numbers(now)
+        loaded_number = min(counts, default=math.inf)
+        loaded_count = sum(count for number, count in counts.items() if number >= self._group_number)
+        is_half_loaded = 2 * loaded_count >= sum(counts.values())
         is_group_expired = is_half_loaded and now >= self._announcement_time + MAX_PREFETCH_SECONDS
         is_group_due = is_group_expired or self._group_number <= loaded_number
         due_attempts = {

@@ -163,6 +163,9 @@ class RoundRunner:
         handle_reply = functools.partial(self._handle_reply, round_, node_names is None)
         agent = self._batching_agent
         grantors: GrantorCaller = agent if agent and agent.link.is_up() else self._grantors
+        if grantors is agent and node_names is None:
+            # Another round would wait for the same agent and grantors, and add to the load that delays this one.
+            self._hedge_seconds = MAX_HEDGE_DELAY_SECONDS
         for call in grantors.start_calls(round_.request, handle_reply, node_names):
             self._calls.add(call)
             call.add_done_callback(self._calls.discard)

@@ -21,6 +21,7 @@ from expunge.services.store.catch_up import CatchUpTracker
 from expunge.services.store.concurrency import repeat_forever, run_for_each
 from expunge.services.store.directory import ObjectDirectory
 from expunge.services.store.options import StoreOptions
+from expunge.services.store.peer_probes import PROBE_TIMEOUT_SECONDS, PeerProbes
 from expunge.services.store.references import GroupReferences, References, get_group
 from expunge.services.store.scrubber import Scrubber
 from expunge.storage.objects.client import ObjectLostError
@@ -36,7 +37,6 @@ _WORKER_COUNT = 4
 # A pass starts no transfer after this long, so that the next one works from current references.
 _PASS_SECONDS = 10
 _MANIFEST_TIMEOUT_SECONDS = 2
-_HEARTBEAT_TIMEOUT_SECONDS = 3
 _CONFIRM_TIMEOUT_SECONDS = 30
 _MAX_CONFIRMED_COUNT = 64
 _MAX_REPORTED_KEYS = 100
@@ -58,8 +58,7 @@ class Repairer:
         self._objects = objects
         self._pool = pool
         self._options = options
-        self._peers: dict[str, NodeConfig] = {}
-        self._last_answer_times: dict[str, float] = {}
+        self.probes = PeerProbes(lambda peer: self._confirm_copies(peer, [], PROBE_TIMEOUT_SECONDS))
         self._layout, self._live_names = get_layout([node]), frozenset([node.name])
         # The references, the change count, the layout and the live nodes with which each group last needed no repair.
         self._complete_states: dict[str, tuple[GroupReferences, int, ReplicaLayout, frozenset[str]]] = {}
@@ -67,9 +66,8 @@ class Repairer:
         # The manifests that the last pass needed and could not read. Each may list missing objects.
         self._unread_manifests: list[ObjectReference] = []
         self.catch_up = CatchUpTracker()
-        # See the fields of PollSweep.
+        # See the field of PollSweep.
         self.counted_node_names: frozenset[str] = frozenset()
-        self.unreachable_nodes: set[NodeConfig] = set()
         # Since when each model has been missing. None before the first pass.
         self._missing_model_times: dict[str, float] | None = None
         # For each key of which no member had a valid copy, the view count at which that was first seen.
@@ -105,7 +103,7 @@ class Repairer:
     async def run(self) -> None:
         """Repair until cancelled. Call this after the first sweep."""
         async with asyncio.TaskGroup() as tasks:
-            for step in (self._repair_groups, self._probe_peers):
+            for step in (self._repair_groups, self.probes.probe_due_peers):
                 tasks.create_task(repeat_forever(step, self._options.repair_interval_seconds))
             scrubber = Scrubber(self._directory, self._references, self._options)
             tasks.create_task(repeat_forever(scrubber.scrub_copies, self._options.scrub_pause_seconds))
@@ -114,15 +112,12 @@ class Repairer:
         """With s3, where a node holds no replicas, this step is repeated in place of `run`."""
         await self._directory.verify_index()
         self._update_membership()
-        await self._probe_peers()
+        await self.probes.probe_due_peers()
 
     def _update_membership(self) -> None:
-        now = time.monotonic()
-        self._peers = {node.name: node for node in self._references.view.nodes if node.name != self._node.name}
+        self.probes.set_peers(node for node in self._references.view.nodes if node.name != self._node.name)
         self._layout = get_layout({node.name: node for node in (self._node, *self._references.view.nodes)}.values())
-        self._last_answer_times = {name: self._last_answer_times.get(name, now) for name in self._peers}
-        earliest_time = now - self._options.owner_timeout_seconds
-        live_names = {name for name, answer_time in self._last_answer_times.items() if answer_time >= earliest_time}
+        live_names = self.probes.peers.keys() - self.probes.find_failing_names(self._options.owner_timeout_seconds)
         if live_names | {self._node.name} != self._live_names:
             self._live_names = frozenset(live_names | {self._node.name})
 
@@ -130,20 +125,6 @@ class Repairer:
         # Without `live_names`, the layout has the result in its cache.
         live_names = self._live_names if len(self._live_names) < len(self._layout.zones) else None
         return self._layout.select_owners(get_placement_group(key), live_names)
-
-    async def _probe_peers(self) -> None:
-        async def probe_peer(peer: NodeConfig) -> None:
-            try:
-                await self._confirm_copies(peer, [], _HEARTBEAT_TIMEOUT_SECONDS)
-            except ExpungeError:
-                if time.monotonic() - self._last_answer_times.get(peer.name, math.inf) > _HEARTBEAT_TIMEOUT_SECONDS:
-                    self.unreachable_nodes.add(peer)
-            else:
-                self._last_answer_times[peer.name] = time.monotonic()
-                self.unreachable_nodes.discard(peer)
-
-        self.unreachable_nodes.intersection_update(self._peers.values())
-        await asyncio.gather(*(probe_peer(peer) for peer in self._peers.values()))
 
     async def _repair_groups(self) -> None:
         await self._directory.verify_index()
@@ -208,7 +189,7 @@ class Repairer:
             if (group := get_group(item.key)) in groups and self._node.name in self._get_owners(item.key):
                 required_keys[group].add(item.key)
         is_available = bool(absent) and any(
-            await asyncio.gather(*(self._may_have_any_copy(peer, absent) for peer in self._peers.values()))
+            await asyncio.gather(*(self._may_have_any_copy(peer, absent) for peer in self.probes.peers.values()))
         )
         unavailable_keys = set() if is_available else {item.key for item in absent}
         self.catch_up.record_pass(required_keys, unavailable_keys, (view_count, self._references.view_count))
@@ -216,7 +197,7 @@ class Repairer:
     async def _may_have_any_copy(self, peer: NodeConfig, references: list[ObjectReference]) -> bool:
         """A failed pull does not show this, because on a slow link it times out although the peer has the copy."""
         try:
-            await self._confirm_copies(peer, [], _HEARTBEAT_TIMEOUT_SECONDS)
+            await self._confirm_copies(peer, [], PROBE_TIMEOUT_SECONDS)
         except ExpungeError:
             return False
         try:
@@ -290,7 +271,7 @@ class Repairer:
             try:
                 for name in owners:
                     try:
-                        references = await self._select_confirmed(self._peers[name], references)
+                        references = await self._select_confirmed(self.probes.peers[name], references)
                     except ExpungeError:
                         unreachable_names.add(name)
                         references = []
@@ -303,7 +284,7 @@ class Repairer:
     async def _select_confirmed(self, peer: NodeConfig, references: list[ObjectReference]) -> list[ObjectReference]:
         if not references:
             return []
-        if time.monotonic() - self._last_answer_times[peer.name] > _CONFIRM_TIMEOUT_SECONDS / 3:
+        if peer.name in self.probes.find_failing_names(_CONFIRM_TIMEOUT_SECONDS / 3):
             raise UnavailableError(f"{peer.name} does not answer heartbeats")
         keys = await self._confirm_copies(peer, references)
         return [reference for reference in references if reference.key in keys]

@@ -9,9 +9,11 @@ from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import Any
 
+from msgspec.structs import replace
+
 from expunge.config import ProcessSettings
-from expunge.control.state.deltas import apply_view_delta
-from expunge.errors import ForbiddenError, InvalidInputError, UnavailableError
+from expunge.control.state.deltas import apply_view_delta, compute_list_digest
+from expunge.errors import ForbiddenError, InvalidInputError, StateChangedError, UnavailableError
 from expunge.protocol import PollSweep, Request, SweepView
 from expunge.services.bases.server import BaseServer
 from expunge.services.bucket_check import BucketChecker
@@ -297,7 +299,7 @@ class Store:
             missing_copy_count=self._repairer.get_missing_copy_count(),
             lost_keys=self._repairer.list_lost_keys(),
             counted_node_names=None if self._bucket else self._repairer.counted_node_names,
-            unreachable_nodes=tuple(self._repairer.unreachable_nodes),
+            unreachable_nodes=self._repairer.probes.list_unreachable_nodes(),
             bucket_error=self._bucket[0].get_error() if self._bucket else "",
             free_bytes=self._directory.get_free_bytes(),
             model_error=self._settings.model_error,
@@ -314,7 +316,7 @@ class Store:
             last_attempt_id=max(self._initial_attempt_id, listed_attempt_id, known_view.last_attempt_id),
         )
         try:
-            return apply_view_delta(known_view, await self._poll_leader(request))
+            return apply_view_delta(known_view, await self._send_poll(request))
         except UnavailableError as error:
             logger.warning("cannot reach the leader: %s", error)
             return None
@@ -323,6 +325,14 @@ class Store:
                 f"the disk of {self._settings.node.name} was removed from the cluster:"
                 f" delete the contents of {self._settings.node_directory} to rejoin ({error})"
             ) from error
+
+    async def _send_poll(self, request: PollSweep) -> SweepView:
+        """The disk list has 19 kB at 200 nodes, and a leader needs it only if it knows no disk of this node."""
+        if request.known_term:
+            digest = compute_list_digest(request.disk_list)
+            with contextlib.suppress(StateChangedError):
+                return await self._poll_leader(replace(request, disk_list=b"", disk_list_digest=digest))
+        return await self._poll_leader(request)
 
 
 def _get_first_error(error: Exception) -> Exception:
