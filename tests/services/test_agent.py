@@ -1,0 +1,208 @@
+"""The real agent and its clients, over sockets, before a scripted controller and grantor."""
+
+import asyncio
+import contextlib
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from expunge import protocol
+from expunge.cluster.ports import reserve_ports
+from expunge.config import NodeConfig, ProcessSettings
+from expunge.control.leader.poll_batches import BatchReplies, PollPredictors, PollTrainers
+from expunge.control.quorum.grantor import LeaseReply, RenewLease
+from expunge.control.quorum.lease import Lease
+from expunge.errors import AttemptClosedError, ForeignNodeError, StateChangedError
+from expunge.services.agent import client as agent_client
+from expunge.services.agent.client import AgentGrantorClient, AgentLeaderClient, AgentLink
+from expunge.services.agent.server import Agent
+from expunge.services.grantor.client import GrantorClient, RenewLeases
+from expunge.services.identity import create_identity
+from expunge.services.predictor.rounds import RoundRunner
+from expunge.storage.quorum_view import open_quorum_view
+from expunge.transport.rpc import RpcPool, RpcServer
+from tests.support.control import create_version_poll
+from tests.support.fake_serving import SECRETS, create_config
+from tests.support.waiting import wait_until_async
+
+GRANT = LeaseReply("node-0", 1, ("node-0",), 0, 0, 5)
+ASSIGNMENT = protocol.JobAssignment([7], [], [])
+
+
+class Node:
+    """`calls` gets each request to the controller or the grantor, with the future of its reply."""
+
+    def __init__(self, settings, pool):
+        self.settings, self.pool = settings, pool
+        self.calls = asyncio.Queue()
+        self.is_agent_running = asyncio.Event()
+        self.is_agent_running.set()
+        self.link = AgentLink(pool, settings)
+        self.leader = AgentLeaderClient(pool, settings, self.link)
+
+    def record_call(self, request):
+        self.calls.put_nowait((request, reply := asyncio.get_running_loop().create_future()))
+        return reply
+
+    async def answer_probe(self, request):
+        return create_identity(self.settings)
+
+    def make_pausable(self, handler):
+        async def handle_request(request):
+            await self.is_agent_running.wait()
+            return await handler(request)
+
+        return handle_request
+
+    async def wait_for_batch(self, poll_count):
+        while len((call := await self.calls.get())[0].polls) != poll_count:
+            pass
+        return call
+
+
+@pytest.fixture
+async def node(tmp_path):
+    async with contextlib.AsyncExitStack() as stack:
+        address = NodeConfig("node-0", base_port=reserve_ports(1, stack.enter_context(contextlib.ExitStack())))
+        config = create_config()
+        serving = replace(config.serving, processes_per_node=2)
+        config = replace(config, cluster=replace(config.cluster, nodes=(address,)), serving=serving)
+        directory = str(tmp_path / "node-0")
+        settings = ProcessSettings(role="agent", node=address, node_directory=directory, config=config, secrets=SECRETS)
+        node = Node(settings, await stack.enter_async_context(RpcPool(SECRETS.internal_token, None)))
+        started = asyncio.get_running_loop().create_future()
+
+        async def run_agent():
+            async with RpcPool(SECRETS.internal_token, None) as pool, asyncio.TaskGroup() as tasks:
+                started.set_result(Agent(settings, pool, tasks).get_handlers())
+                await asyncio.Event().wait()
+
+        stack.callback(asyncio.create_task(run_agent()).cancel)
+        leader_types = (PollTrainers, PollPredictors, protocol.PollJobs, protocol.FailJob, protocol.ReleasePredictor)
+        node.servers = {}
+        for service, handlers in {
+            "agent": {request_type: node.make_pausable(item) for request_type, item in (await started).items()},
+            "controller": dict.fromkeys(leader_types, node.record_call) | {protocol.ProbeLeader: node.answer_probe},
+            "grantor": dict.fromkeys((RenewLease, RenewLeases), node.record_call),
+        }.items():
+            node.servers[service] = server = RpcServer(SECRETS.internal_token, None, handlers)
+            await server.start(address.host, address.get_port(service))
+            stack.push_async_callback(server.close)
+        yield node
+
+
+def start_job_poll(node, trainer_id):
+    return asyncio.create_task(node.leader.call(protocol.PollJobs(trainer_id, "node-0", [])))
+
+
+def create_replies(*reply_indexes):
+    return BatchReplies([msgspec.Raw(msgspec.msgpack.encode(ASSIGNMENT))], list(reply_indexes), 1)
+
+
+async def test_reply_reaches_its_own_poll_and_the_others_are_sent_again(node):
+    polls = {trainer_id: start_job_poll(node, trainer_id) for trainer_id in "ab"}
+    batch, reply = await node.wait_for_batch(2)
+    reply.set_result(create_replies(None, 0))
+    assert await polls[batch.polls[1].trainer_id] == ASSIGNMENT
+    repeated_batch, reply = await node.wait_for_batch(1)
+    assert repeated_batch.polls == batch.polls[:1]
+    assert repeated_batch.hold_seconds < batch.hold_seconds
+    reply.set_result(create_replies(0))
+    assert await polls[batch.polls[0].trainer_id] == ASSIGNMENT
+
+
+async def test_batch_has_only_the_last_poll_of_a_predictor_and_none_after_its_release(node):
+    polls = []
+    for number in range(2):
+        polls.append(asyncio.create_task(node.leader.call(create_version_poll(1, number=number))))
+        batch, _ = await node.calls.get()
+        assert [poll.number for poll in batch.polls] == [number]
+    release = asyncio.create_task(node.leader.call(protocol.ReleasePredictor("predictor")))
+    assert [type(error) for error in await asyncio.gather(*polls, return_exceptions=True)] == [StateChangedError] * 2
+    (await node.calls.get())[1].set_result(None)
+    await release
+
+
+async def test_error_of_the_leader_reaches_the_caller(node):
+    call = asyncio.create_task(node.leader.call(protocol.FailJob(1, "")))
+    (await node.calls.get())[1].set_exception(AttemptClosedError("closed"))
+    with pytest.raises(AttemptClosedError):
+        await call
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+async def test_waiting_poll_goes_directly_to_the_leader_when_the_agent_fails(node, is_killed):
+    poll = start_job_poll(node, "a")
+    await node.wait_for_batch(1)
+    await node.servers["agent"].close() if is_killed else node.is_agent_running.clear()
+    request, reply = await node.calls.get()
+    assert isinstance(request, protocol.PollJobs)
+    reply.set_result(ASSIGNMENT)
+    assert await poll == ASSIGNMENT
+
+
+async def test_agent_is_used_again_after_its_pause(node, monkeypatch):
+    monkeypatch.setattr(agent_client, "PROBE_INTERVAL_SECONDS", 0)
+    node.is_agent_running.clear()
+    await node.link.wait_for_first_probe()
+    assert not node.link.is_up()
+    node.is_agent_running.set()
+    await wait_until_async(node.link.is_up)
+
+
+async def test_process_with_another_identity_is_refused_although_its_agent_is_not(node):
+    leader = AgentLeaderClient(node.pool, replace(node.settings, model_version="other"))
+    with pytest.raises(ForeignNodeError):
+        await leader.call(protocol.FailJob(1, ""))
+
+
+class IdleLoader:
+    def __init__(self):
+        self.progress_listeners = []
+
+    def get_confirmed_version(self):
+        return 0
+
+    def apply_permitted_version(self):
+        pass
+
+    def revoke_blocking_pins(self, now):
+        pass
+
+
+async def start_rounds(node, name):
+    await node.link.wait_for_first_probe()
+    lease, grantors = Lease(name, 5), GrantorClient(node.pool, open_quorum_view(node.settings))
+    lease.apply_version(0)
+    rounds = RoundRunner(lease, IdleLoader(), grantors, AgentGrantorClient(node.link, "node-0"))
+    rounds.set_cluster_size(200, 2)
+    rounds.start_renewals()
+    return lease, rounds
+
+
+async def test_round_that_starts_after_a_batch_was_sent_gets_none_of_its_replies(node):
+    first_lease, first_rounds = await start_rounds(node, "first")
+    _, first_reply = await node.calls.get()
+    second_lease, second_rounds = await start_rounds(node, "second")
+    call = await node.calls.get()
+    while "second" not in [request.predictor_id for request in call[0].requests]:
+        call = await node.calls.get()
+    first_reply.set_result([GRANT])
+    await wait_until_async(lambda: first_lease.has_checked_since(0))
+    assert not second_lease.has_checked_since(0)
+    call[1].set_result([GRANT] * len(call[0].requests))
+    await wait_until_async(lambda: second_lease.has_checked_since(0))
+    for rounds in (first_rounds, second_rounds):
+        rounds.stop_rounds()
+
+
+async def test_rounds_go_directly_to_the_grantors_while_the_agent_is_paused(node):
+    await node.link.wait_for_first_probe()
+    node.is_agent_running.clear()
+    lease, rounds = await start_rounds(node, "predictor")
+    request, reply = await node.calls.get()
+    assert isinstance(request, RenewLease)
+    reply.set_result(GRANT)
+    await wait_until_async(lambda: lease.has_checked_since(0))
+    rounds.stop_rounds()
