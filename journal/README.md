@@ -481,6 +481,7 @@ No program can decide these cases. Each entry has the argument.
 - [A machine that was lost during a removal blocked every later quorum change](bugs/quorum-second-loss-blocks-changes.md)
 - [One of two nodes cannot change its address](bugs/quorum-two-nodes-cannot-move.md)
 - [A wrong address in a move stays in that node's quorum record](bugs/quorum-wrong-address-in-move.md)
+- [A removed grantor that restarts with a shorter lease reports before its earlier grants have ended](bugs/quorum-removed-grantor-forgets-lease.md)
 - [One stall slowed bulk writes for minutes on a disk whose syncs vary](bugs/rate-decay-after-stall.md)
 - [After a start on empty disks, a receipt omitted the records on an absent disk](bugs/receipts-absent-disks-after-empty-start.md)
 - [A receipt omitted the records on disks that had been absent since a restore](bugs/receipts-absent-disks.md)

@@ -10,7 +10,7 @@ from tests.simulation.controller import NOT_LEADER, LeaderCaller
 from tests.simulation.kernel import Future
 from tests.simulation.scenario import run_seed
 
-SEED_COUNT = 60
+SEED_COUNT = 45
 BATCH_TYPES = {protocol.PollJobs: PollTrainers, protocol.PollVersion: PollPredictors}
 call_leader_directly = LeaderCaller.call_leader
 

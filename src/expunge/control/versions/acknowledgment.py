@@ -28,6 +28,7 @@ class GrantorsRecord(Message, frozen=True):
     # The members before the change, while it is in its Applied stage (`quorum.py`).
     old_member_names: tuple[str, ...]
     # By node name, the longest lease that may be unexpired. A restarted grantor waits for it, whatever its own setting.
+    # A former member keeps its entry, because its grantor may run on, restart, and join again.
     lease_seconds: dict[str, float]
 
 
@@ -68,9 +69,7 @@ class GrantorTracker:
         if quorum.generation > self._record.generation:
             names = tuple(node.name for node in quorum.members)
             old_names = tuple(sorted(list_member_sets(quorum)[0])) if is_change_applied(quorum) else ()
-            node_names = {node.name for node in quorum.list_nodes()}
-            leases = {name: seconds for name, seconds in self._record.lease_seconds.items() if name in node_names}
-            self._save_record(GrantorsRecord(quorum.generation, names, old_names, leases))
+            self._save_record(GrantorsRecord(quorum.generation, names, old_names, self._record.lease_seconds))
 
     def record_lease_seconds(self, request: PollGrantor) -> None:
         """A grantor gives no lease before this is committed. A lower value waits until its old grants have expired."""
@@ -142,7 +141,9 @@ class GrantorTracker:
         return sorted(values)[-compute_majority_size(len(names))] if names else 0
 
     def _get_retention_seconds(self) -> float:
-        return compute_retention_seconds(max([self._lease_seconds, *self._committed_record.lease_seconds.values()]))
+        record = self._committed_record
+        leases = (record.lease_seconds.get(name, 0) for name in (*record.member_names, *record.old_member_names))
+        return compute_retention_seconds(max([self._lease_seconds, *leases]))
 
     # Updates
 
