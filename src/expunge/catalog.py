@@ -54,10 +54,16 @@ class SlotResources(Struct, frozen=True, array_like=True):
 
     device_type: DeviceType = "cpu"
     thread_count: int = 1
+    # The ensembles whose model the slot has recently found missing, or different from the pin.
+    refused_ensemble_ids: frozenset[int] = frozenset()
 
     def satisfies(self, required: "SlotResources") -> bool:
         """Every slot has a CPU."""
         return required.device_type in ("cpu", self.device_type) and self.thread_count >= required.thread_count
+
+    def can_train(self, ensemble: "EnsembleDefinition") -> bool:
+        is_refused = ensemble.id in self.refused_ensemble_ids
+        return not is_refused and self.satisfies(get_required_resources(ensemble.specification))
 
 
 class EnsembleDefinition(Struct, frozen=True, array_like=True):
