@@ -7,7 +7,7 @@ from contextlib import ExitStack
 
 import pytest
 
-from expunge.errors import InvalidInputError
+from expunge.errors import ConflictError, InvalidInputError
 from expunge.models.file_digests import compute_path_digest
 from expunge.privacy.receipt_page import render_page, verify_receipt
 from tests.support.base_plug_ins import MODEL_NAME, write_base
@@ -30,6 +30,12 @@ def create_tables(source):
     }
 
 
+def create_worker_variables(cluster):
+    description = cluster.read_description()
+    urls = ",".join(description.gateway_urls)
+    return {"EXPUNGE_GATEWAY_URLS": urls, "EXPUNGE_TOKEN": description.worker_token, "PYTHONPATH": os.getcwd()}
+
+
 def create_default_config(source):
     return (
         f'[ensemble]\nshard_count = 2\naggregation = "mean_weights"\n[training]\nslots_per_node = 1\n'
@@ -42,9 +48,7 @@ def test_base_reaches_workers_and_empty_disks_and_returns_from_a_backup(start_cl
     digest = compute_path_digest(source).hex()
     cluster = start_cluster(create_config())
     copies = [cluster.data_directory / f"node-{index}/bases/{digest}" for index in range(3)]
-    description = cluster.read_description()
-    variables = {"EXPUNGE_GATEWAY_URLS": ",".join(description.gateway_urls), "EXPUNGE_TOKEN": description.worker_token}
-    variables["PYTHONPATH"] = os.getcwd()
+    variables = create_worker_variables(cluster)
     with cluster.create_client() as client, run_worker(tmp_path / "worker", variables, "--slots=1") as worker:
         worker.read_announcement()
         client.ingest(RECORDS)
@@ -125,3 +129,26 @@ def test_base_returns_from_the_bucket_after_the_loss_of_every_disk(tmp_path, moc
             client.wait_until_built("pretrained", WAIT_SECONDS)
             client.wait_until_settled(WAIT_SECONDS, ensemble="pretrained")
             assert client.predict(["text"], ensemble="pretrained").scores == scores
+
+
+def test_ensemble_trains_only_in_a_slot_with_its_device_and_threads(start_cluster, tmp_path):
+    """The plug-in only records the device that it gets, so this needs no GPU."""
+    tables, log_path = create_tables(write_base(tmp_path / "source", 0.25)), tmp_path / "training.log"
+    tables["model"] |= {"device": "cuda", "thread_count": 2}
+    tables["model"]["options"]["log_path"] = str(log_path)
+    cluster = start_cluster(create_config(), node_count=1)
+    variables = create_worker_variables(cluster) | {"CUDA_VISIBLE_DEVICES": "5,7"}
+    with cluster.create_client() as client:
+        client.ingest(RECORDS)
+        client.create_ensemble("gpu", tables)
+        wait_until(lambda: 'no slot has device "cuda" and 2 thread(s)' in (client.get_ensemble("gpu").error or ""))
+        with run_worker(tmp_path / "worker", variables, "--device=cpu", "--device=cuda:1", "--threads=3") as worker:
+            worker.read_announcement()
+            log_path.unlink()  # The gateway and the worker's supervisor have checked the model on a CPU.
+            wait_until(
+                lambda: (status := client.get_ensemble("gpu")).state == "ready" and not status.has_pending_checks
+            )
+            client.erase(["u0"], wait="purged")
+            with pytest.raises(ConflictError, match="a worker cannot audit"):
+                client.audit_shard(0, ensemble="gpu")
+    assert set(log_path.read_text().splitlines()) == {"cuda 3 7"}

@@ -80,3 +80,14 @@ def test_build_gets_a_gpu_although_the_erasures_of_the_promoted_ensemble_never_s
             if (attempt := shard.attempt) and attempt.result is None and driver.now >= attempt.start_time + 0.5:
                 driver.run_iteration(driver.create_result(attempt.job))
         driver.advance_time(0.25)
+
+
+def test_slot_that_differs_from_the_pin_gets_no_job_until_it_withdraws_its_refusal():
+    driver = ControlDriver(trainer_count=3)
+    driver.resources = {"trainer-1": SlotResources(refused_ensemble_ids=frozenset({0}))}
+    driver.erase(*range(8))
+    driver.advance_time(1)
+    assert list_busy_trainers(driver) == {"trainer-0", "trainer-2"}
+    driver.resources = {}
+    driver.advance_time(TICK_SECONDS)
+    assert list_busy_trainers(driver) == set(driver.trainer_ids)

@@ -8,7 +8,7 @@ from typing import Any
 import msgspec
 
 from expunge import protocol
-from expunge.catalog import EnsembleDefinition, is_plug_in
+from expunge.catalog import EnsembleDefinition, get_required_resources, is_plug_in
 from expunge.control.leader.poll_batches import BatchResult, PollPredictors, PollTrainers
 from expunge.control.machine import ControlMachine
 
@@ -171,9 +171,16 @@ def _find_unchecked_ensemble(
     """The oldest trainers check one ensemble each, those of nodes first. A check that hangs delays no newer one."""
     if not (unchecked := [ensemble for ensemble in reversed(plug_ins) if ensemble.check_error is None]):
         return None
-    trainers = machine.trainers.trainers.values()
-    checkers = chain(
-        (trainer.id for trainer in trainers if not protocol.is_worker_name(trainer.node_name)),
-        (trainer.id for trainer in trainers if protocol.is_worker_name(trainer.node_name)),
-    )
-    return dict(zip(checkers, unchecked, strict=False)).get(trainer_id)
+    trainers, checked_ensembles = machine.trainers.trainers.values(), {}
+    for ensemble in unchecked:
+        candidates = chain(
+            (trainer for trainer in trainers if not protocol.is_worker_name(trainer.node_name)),
+            (trainer for trainer in trainers if protocol.is_worker_name(trainer.node_name)),
+        )
+        # A trainer that differs from the pin may check too, since the checks may find that no two processes agree.
+        required = get_required_resources(ensemble.specification)
+        for trainer in candidates:
+            if trainer.id not in checked_ensembles and trainer.resources.satisfies(required):
+                checked_ensembles[trainer.id] = ensemble
+                break
+    return checked_ensembles.get(trainer_id)

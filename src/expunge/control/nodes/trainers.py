@@ -8,7 +8,7 @@ from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from itertools import chain
 
-from expunge.catalog import SlotResources, get_required_resources
+from expunge.catalog import EnsembleDefinition, SlotResources
 from expunge.config import NodeConfig
 from expunge.control.nodes.attempt_index import AttemptIndex, list_earlier_attempts
 from expunge.control.nodes.slow_nodes import JobOutcomes, is_overdue
@@ -26,8 +26,6 @@ UNRESPONSIVE_SECONDS = 1
 # A trainer whose job failed is chosen last for this long. One that fails every job is otherwise always free.
 FAILURE_PENALTY_SECONDS = 10
 DURATION_SAMPLE_COUNT = 63
-# Every slot has these.
-_BASIC_RESOURCES = SlotResources()
 
 
 class SlotKind(enum.IntEnum):
@@ -52,7 +50,7 @@ class Trainer:
     id: str
     node_name: str
     contact_time: float
-    resources: SlotResources = _BASIC_RESOURCES
+    resources: SlotResources
     # A free slot has no key.
     slots: dict[SlotKind, Job] = field(default_factory=dict)
     penalty_end_time: float = -math.inf
@@ -67,6 +65,13 @@ class Trainer:
 
     def list_jobs(self) -> list[Job]:
         return [*self.ending_jobs.values(), *self.slots.values()]
+
+
+def _count_slot(counts: Counter[tuple[SlotResources, bool]], trainer: Trainer, change: int) -> None:
+    key = trainer.resources, is_worker_name(trainer.node_name)
+    counts[key] += change
+    if not counts[key]:
+        del counts[key]
 
 
 class TrainerPool:
@@ -115,12 +120,19 @@ class TrainerPool:
         if request.trainer_id not in self.trainers:
             trainer = Trainer(request.trainer_id, request.node_name, now, request.resources)
             self.trainers[trainer.id] = trainer
-            self._resource_counts[trainer.resources, is_worker_name(trainer.node_name)] += 1
+            _count_slot(self._resource_counts, trainer, 1)
             self._node_trainers.setdefault(trainer.node_name, {})[trainer.id] = trainer
             self._contact_timers.set_timer(trainer.id, now + UNRESPONSIVE_SECONDS)
             self._worker_trainer_count += is_worker_name(request.node_name)
             self._update_free_slots(trainer)
-        self.trainers[request.trainer_id].contact_time = now
+        trainer = self.trainers[request.trainer_id]
+        trainer.contact_time = now
+        if trainer.resources != request.resources:
+            is_free = trainer.id in self._free_trainers[SlotKind.TRAINING].get(trainer.node_name, ())
+            for resources, change in ((trainer.resources, -1), (request.resources, 1)):
+                trainer.resources = resources
+                _count_slot(self._resource_counts, trainer, change)
+                _count_slot(self._free_resource_counts, trainer, change * is_free)
 
     def list_timed_out_trainers(self, now: float) -> list[Trainer]:
         trainers = self._list_silent_trainers(now)
@@ -144,7 +156,7 @@ class TrainerPool:
     def remove_trainer(self, trainer: Trainer) -> None:
         """The caller has closed the attempts of the trainer's jobs."""
         del self.trainers[trainer.id]
-        self._resource_counts[trainer.resources, is_worker_name(trainer.node_name)] -= 1
+        _count_slot(self._resource_counts, trainer, -1)
         self._silent_trainers.pop(trainer.id, None)
         del self._node_trainers[trainer.node_name][trainer.id]
         if not self._node_trainers[trainer.node_name]:
@@ -206,28 +218,29 @@ class TrainerPool:
         excluded_count = self._free_worker_slot_counts[slot_kind] if self._are_workers_excluded(kind) else 0
         return self._free_slot_counts[slot_kind] - excluded_count
 
-    def is_restricted(self, kind: JobKind, required: SlotResources) -> bool:
-        """Return whether such a job must go to a slot with the `required` resources. One must exist for that."""
-        needs_resources = kind in ("train", "audit") and required != _BASIC_RESOURCES
-        return needs_resources and self.count_suitable_slots(kind, required) > 0
+    def is_restricted(self, kind: JobKind, ensemble: EnsembleDefinition) -> bool:
+        """Return whether some slots can run such a job of `ensemble`, and others cannot."""
+        if kind not in ("train", "audit") or len(self._resource_counts) <= 1:
+            return False
+        return 0 < self.count_suitable_slots(kind, ensemble) < self.count_slots(kind)
 
-    def count_suitable_slots(self, kind: JobKind, required: SlotResources, must_be_free: bool = False) -> int:
+    def count_suitable_slots(self, kind: JobKind, ensemble: EnsembleDefinition, must_be_free: bool = False) -> int:
         counts = self._free_resource_counts if must_be_free else self._resource_counts
         return sum(
             count
             for (resources, is_worker), count in counts.items()
-            if resources.satisfies(required) and not (is_worker and self._are_workers_excluded(kind))
+            if resources.can_train(ensemble) and not (is_worker and self._are_workers_excluded(kind))
         )
 
     def _get_suitable_trainers(self, job: Job) -> dict[str, dict[str, Trainer]]:
         """Return the free trainers for `job`, by node name and trainer id."""
-        free_trainers, required = self._get_free_trainers(job.kind), get_required_resources(job.ensemble.specification)
-        if not self.is_restricted(job.kind, required):
+        free_trainers = self._get_free_trainers(job.kind)
+        if not self.is_restricted(job.kind, job.ensemble):
             return free_trainers
         return {
             name: suitable
             for name, by_id in free_trainers.items()
-            if (suitable := {key: item for key, item in by_id.items() if item.resources.satisfies(required)})
+            if (suitable := {key: item for key, item in by_id.items() if item.resources.can_train(job.ensemble)})
         }
 
     def count_busy_slots(self) -> int:
@@ -261,7 +274,7 @@ class TrainerPool:
             self._free_slot_counts[slot_kind] += change
             self._free_worker_slot_counts[slot_kind] += change * is_worker_name(trainer.node_name)
             if slot_kind is SlotKind.TRAINING:
-                self._free_resource_counts[trainer.resources, is_worker_name(trainer.node_name)] += change
+                _count_slot(self._free_resource_counts, trainer, change)
         name = trainer.node_name
         for slot_kind, loads in self._node_loads.items():
             if free_count := len(self._free_trainers[slot_kind].get(name, ())):

@@ -12,7 +12,7 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
-from expunge.catalog import SlotResources, get_ensemble_id, get_required_resources
+from expunge.catalog import get_ensemble_id
 from expunge.config import Config
 from expunge.control import scheduler
 from expunge.control.erasure.tracker import ErasureTracker
@@ -85,7 +85,7 @@ class Dispatcher:
         )
         self._reconcile_time = -math.inf
         self._load.wave_shards.clear()
-        self._resource_waits = ResourceWaits(self._trainers)
+        self._resource_waits = ResourceWaits(self._shards, self._trainers)
         self._transitions.changed_shards.update(dict.fromkeys(self._shards))
         for queue in self._queues.values():
             queue.clear_jobs()
@@ -196,17 +196,15 @@ class Dispatcher:
     def _count_waiting_shards(self, job_class: JobClass) -> int:
         return len(self.class_queues[job_class].flows[job_class].waiting) + self._resource_waits.count_shards(job_class)
 
-    def _get_required_resources(self, shard: Shard) -> SlotResources:
-        return get_required_resources(self._shards.ensembles[get_ensemble_id(shard.record.index)].specification)
-
     def _estimate_remaining_seconds(self) -> float:
         """Return the expected time until every pending erasure is retrained, taking one of their shards as typical."""
         shard = next(iter(self._erasures.untrained_shards.values()), None)
         if shard is None or not self._trainers.trainers:
             return math.inf
         job_count = sum(map(self._count_waiting_shards, (job_classes.RETRAIN, job_classes.PROMOTION)))
-        slot_count = self._trainers.count_suitable_slots("train", self._get_required_resources(shard))
-        return (1 + job_count / max(1, slot_count)) * self._trainers.estimate_job_seconds(shard)
+        ensemble = self._shards.ensembles[get_ensemble_id(shard.record.index)]
+        slot_count = self._trainers.count_suitable_slots("train", ensemble) or len(self._trainers.trainers)
+        return (1 + job_count / slot_count) * self._trainers.estimate_job_seconds(shard)
 
     # Shards
 
@@ -306,7 +304,7 @@ class Dispatcher:
         if shard.attempt is not None or job_class.compute_start_time(shard, conditions) > conditions.now:
             self._queue_shard(shard)
             return None
-        if self._resource_waits.hold_shard(shard, job_class, self._get_required_resources(shard)):
+        if self._resource_waits.hold_shard(shard, job_class):
             return None
         if job_class is job_classes.CHECKPOINT_RESTORE:
             self._transitions.request_checkpoints(shard)

@@ -41,6 +41,7 @@ from expunge.services.tombstone_follower import TombstoneFollower
 from expunge.services.trainer.audit_ledger import AuditLedger
 from expunge.services.trainer.plug_in_runner import PlugInJob, PlugInRunner, UnusableModelError, check_plug_in
 from expunge.services.trainer.segment_patches import SegmentPatcher
+from expunge.services.trainer.slot import Slot
 from expunge.storage.ledger.client import Ledger
 from expunge.storage.objects.backends import open_object_store
 from expunge.storage.objects.interface import ObjectStore
@@ -101,6 +102,7 @@ class Trainer:
         self._id = f"{settings.node.name}/{settings.process_index}/{secrets.token_hex(8)}"
         self._default_ensemble = create_default_catalog(settings.config.get_specification()).get_ensemble(None)
         self._identity = create_identity(settings)
+        self._slot = Slot(settings)
         # By ensemble id: the built-in models, the plug-ins' processes, and the running conformance checks.
         self._models: dict[int, Model] = {}
         self._model_lock = threading.Lock()
@@ -144,7 +146,12 @@ class Trainer:
         while True:
             offers = tuple(self._offers.values()) if should_offer else None
             request = PollJobs(
-                self._id, self._settings.node.name, list(self._attempts), offers, nodes_digest=self._nodes_digest
+                self._id,
+                self._settings.node.name,
+                list(self._attempts),
+                offers,
+                resources=self._slot.get_resources(),
+                nodes_digest=self._nodes_digest,
             )
             try:
                 assignment = await self._leader.call(request)
@@ -178,7 +185,7 @@ class Trainer:
     def _update_plug_ins(self, assignment: JobAssignment, tasks: asyncio.TaskGroup) -> None:
         for ensemble_id in self._runners.keys() - assignment.plug_in_ensemble_ids:
             self._runners.pop(ensemble_id).close()
-        if DEFAULT_ENSEMBLE_ID in assignment.plug_in_ensemble_ids:
+        if DEFAULT_ENSEMBLE_ID in assignment.plug_in_ensemble_ids and self._slot.is_sufficient(self._default_ensemble):
             self._get_runner(self._default_ensemble)  # Its first job need not wait for the start.
         ensemble = assignment.unchecked_ensemble
         for ensemble_id in self._checks.keys() - {ensemble.id if ensemble else None}:
@@ -229,6 +236,8 @@ class Trainer:
 
         has_state = job.kind in ("train", "audit")
         calls_plug_in = has_state and is_plug_in(ensemble.specification)
+        if has_state:
+            self._slot.check_job(job)
         if has_state and not calls_plug_in and ensemble.id not in self._models:
             await asyncio.to_thread(self._load_built_in_model, ensemble)
         # A second job means a backlog, during which the other trainers occupy the cores too.
@@ -290,6 +299,7 @@ class Trainer:
             report = await asyncio.wrap_future(future)
             return report
         except UnusableModelError as error:
+            self._slot.refuse_ensemble(ensemble.id)
             # InvariantError ends a worker. A node's trainer would be restarted, and has other ensembles' jobs.
             error_type = InvariantError if is_worker_name(self._settings.node.name) else UnusableModelError
             raise error_type(f"on {self._settings.node.name}, {error}") from error
