@@ -6,7 +6,7 @@ from typing import Annotated, Any, Literal
 from msgspec import Meta, Struct
 
 from expunge.catalog import DEFAULT_ENSEMBLE_NAME
-from expunge.config import TrainingSpecification
+from expunge.config import Share, TrainingSpecification
 from expunge.formats import ErasureState, ErasureStatus
 
 MAX_TEXT_BYTES = 64 * 1024
@@ -218,6 +218,8 @@ class EnsembleStatus(Struct, frozen=True):
     error: str | None = None
     # A trainer has yet to finish the plug-in's conformance checks. A failure is the problem `model_nonconforming`.
     has_pending_checks: bool = False
+    # By each of `label_names`, or else for "label".
+    thresholds: dict[str, float] = {}
 
 
 class EnsembleList(Struct, frozen=True):
@@ -229,6 +231,19 @@ class EnsembleList(Struct, frozen=True):
 class Promotion(Struct, frozen=True):
     ensemble: str
     # A prediction at this version comes from `ensemble`, unless the request names another.
+    version: int
+
+
+class ThresholdsBody(Struct, frozen=True, forbid_unknown_fields=True):
+    # Omitted names keep their thresholds. Null returns a name to `[serving] threshold`.
+    thresholds: dict[str, Share | None]
+
+
+class ThresholdChange(Struct, frozen=True):
+    ensemble: str
+    # Those of all its labels.
+    thresholds: dict[str, float]
+    # A prediction at this version applies them.
     version: int
 
 

@@ -28,6 +28,7 @@ from expunge.api import (
     RecoveryAcceptance,
     RecoveryReport,
     RetentionStatus,
+    ThresholdChange,
     VersionInfo,
 )
 from expunge.catalog import check_ensemble_name
@@ -201,7 +202,7 @@ class AsyncClient:
         timeout_seconds: float | None = None,
         ensemble: str | None = None,
     ) -> Prediction:
-        """Score up to 1,024 `texts` or `features` vectors, at a version no older than any that was returned before."""
+        """Score up to 1,024 `texts`, `features` vectors or pairs of both, at a version no older than any before."""
         ensemble = self._select_ensemble(ensemble)
         return await self._predict_encoded(encode_prediction_body(texts, features, ensemble), ensemble, timeout_seconds)
 
@@ -532,6 +533,16 @@ class AsyncClient:
         promotion = decode_reply(await self._gateways.call_long_running(request), Promotion)
         await self._version_order.observe_version(promotion.version)
         return promotion
+
+    async def set_thresholds(self, name: str, thresholds: Mapping[str, float | None]) -> dict[str, float]:
+        """Set the thresholds of some labels of the ensemble, and return all. None is `[serving] threshold`."""
+        if any(value != value for value in thresholds.values()):  # JSON would turn NaN into null.
+            raise InvalidInputError("a threshold must be from 0 to 1, not NaN")
+        body = encode_json({"thresholds": thresholds}, "thresholds")
+        request = HttpRequest("POST", await self._add_revision(f"{get_ensemble_path(name)}/thresholds"), body)
+        change = decode_reply(await self._gateways.call_long_running(request), ThresholdChange)
+        await self._version_order.observe_version(change.version)
+        return change.thresholds
 
     async def unpin_ensemble(self, name: str) -> None:
         """Let the next trainer and the next predictor pin the ensemble's plug-in again, as after a change of CPU."""

@@ -175,7 +175,7 @@ class Client:
         timeout_seconds: float | None = None,
         ensemble: str | None = None,
     ) -> Prediction:
-        """Score up to 1,024 `texts` or `features` vectors, at a version no older than any that was returned before."""
+        """Score up to 1,024 `texts`, `features` vectors or pairs of both, at a version no older than any before."""
         ensemble = self.ensemble if ensemble is None else ensemble
         return self._predict_encoded(encode_prediction_body(texts, features, ensemble), ensemble, timeout_seconds)
 
@@ -236,6 +236,7 @@ class Client:
     list_ensembles = create_blocking_method(AsyncClient.list_ensembles)
     wait_until_built = create_blocking_method(AsyncClient.wait_until_built)
     promote_ensemble = create_blocking_method(AsyncClient.promote_ensemble)
+    set_thresholds = create_blocking_method(AsyncClient.set_thresholds)
     unpin_ensemble = create_blocking_method(AsyncClient.unpin_ensemble)
     delete_ensemble = create_blocking_method(AsyncClient.delete_ensemble)
     accept_recovery = create_blocking_method(AsyncClient.accept_recovery)

@@ -32,6 +32,12 @@ def complete_specification(tables: Tables, source: TrainingSpecification) -> Tra
     """
     given_keys = {f"{section}.{name}" for section, table in tables.items() for name in table}
     layout = asdict(source.ensemble) | dict(tables.get("ensemble", {}))
+    if isinstance(names := layout["label_names"], list):
+        # TOML has no null with which to remove these.
+        if "ensemble.default_label_name" not in given_keys and layout["default_label_name"] not in names:
+            layout["default_label_name"] = None
+        if "ensemble.extra_feature_count" not in given_keys and not names:
+            layout["extra_feature_count"] = 0
     try:
         config = msgspec.convert({**tables, "ensemble": layout}, Config)
     except msgspec.ValidationError as error:

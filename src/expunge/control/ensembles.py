@@ -37,7 +37,15 @@ from expunge.control.versions.tracker import VersionTracker
 from expunge.errors import ConflictError, EnsembleBusyError, InvalidInputError, NotFoundError, PromotionPendingError
 from expunge.formats import EPOCH_SHIFT
 from expunge.models.pins import add_pin
-from expunge.protocol import CreateEnsemble, DeleteEnsemble, PinModel, PromoteEnsemble, ReportModelCheck, UnpinEnsemble
+from expunge.protocol import (
+    CreateEnsemble,
+    DeleteEnsemble,
+    PinModel,
+    PromoteEnsemble,
+    ReportModelCheck,
+    SetThresholds,
+    UnpinEnsemble,
+)
 
 # A restore may forget ensembles whose objects still exist, so each epoch has its own range of ids.
 IDS_PER_EPOCH = 10**6
@@ -162,6 +170,13 @@ class EnsembleManager:
         self.history.check_revision(request.revision, ensemble.name)
         self.history.record_change(ensemble.name)
         self._update_ensemble(replace(ensemble, training_pin=None, serving_pin=None, check_error=None))
+
+    def set_thresholds(self, request: SetThresholds) -> None:
+        ensemble = self._shards.catalog.get_ensemble(request.name)
+        if ensemble.thresholds != request.thresholds:
+            self.history.check_revision(request.revision, ensemble.name)
+            self.history.record_change(ensemble.name)
+            self._update_ensemble(replace(ensemble, thresholds=request.thresholds))
 
     def record_model_check(self, request: ReportModelCheck) -> None:
         ensemble = add_pin(self._get_ensemble(request.ensemble_id), "training", request.fingerprint)

@@ -268,6 +268,7 @@ class ControlMachine:
                 | protocol.PromoteEnsemble()
                 | protocol.DeleteEnsemble()
                 | protocol.UnpinEnsemble()
+                | protocol.SetThresholds()
             ):
                 catalog = self.shards.catalog
                 self._change_ensembles(request)
@@ -313,6 +314,8 @@ class ControlMachine:
                 self.ensembles.delete_ensemble(request, self.unix_time)
             case protocol.UnpinEnsemble():
                 self.ensembles.unpin_ensemble(request)
+            case protocol.SetThresholds():
+                self.ensembles.set_thresholds(request)
 
     def _commit_batch(self, request: protocol.CommitBatch, attempt: OpenIngestAttempt) -> int:
         if request.object is not None:

@@ -39,7 +39,10 @@ def read_tables(path: Path) -> dict[str, Any]:
     load_config(path)  # This names an invalid key.
     tables = tomllib.loads(path.read_text("utf-8-sig"))
     if other_names := sorted(tables.keys() - {"ensemble", "model"}):
-        raise InvalidInputError(f"{path}: [{other_names[0]}] belongs to the cluster; give only [ensemble] and [model]")
+        advice = ", and set thresholds with `expunge ensemble thresholds`" if "serving" in other_names else ""
+        raise InvalidInputError(
+            f"{path}: [{other_names[0]}] belongs to the cluster; give only [ensemble] and [model]{advice}"
+        )
     if not any(tables.values()):
         raise InvalidInputError(f"{path} sets no key; omit --config to build the default model")
     return tables
@@ -89,7 +92,10 @@ def create_ensemble(
         f" `expunge ensemble promote {name}`.",
         "building": "\n`expunge ensemble list` shows the progress.",
     }
-    print_result(status, format_ensembles([status]) + hints.get(status.state, ""), json)
+    text, layout = format_ensembles([status]) + hints.get(status.state, ""), status.specification.ensemble
+    if layout.label_names and layout.default_label_name is None:
+        text += "\nIt does not learn from the field `label`. If that means one of its labels, set default_label_name."
+    print_result(status, text, json)
 
 
 @run_ensemble.command(name="promote")
@@ -106,6 +112,41 @@ def promote_ensemble(name: str, /, *, connection: ConnectionOptions = DEFAULT_CO
     with open_client(connection) as client:
         promotion = client.promote_ensemble(name)
     print_result(promotion, f"Ensemble {name} answers every prediction that names no other.", json)
+
+
+def parse_thresholds(arguments: Sequence[str]) -> dict[str, float | None]:
+    thresholds: dict[str, float | None] = {}
+    for argument in arguments:
+        name, _, value = argument.rpartition("=")
+        if (name := name or "label") in thresholds:
+            raise InvalidInputError(f"the threshold of {name} is given more than once")
+        try:
+            thresholds[name] = None if value == "default" else float(value)
+        except ValueError:
+            raise InvalidInputError(f"{argument!r} is not of the form spam=0.9 or spam=default") from None
+    return thresholds
+
+
+@run_ensemble.command(name="thresholds")
+def set_thresholds(
+    name: str, /, *values: str, connection: ConnectionOptions = DEFAULT_CONNECTION, json: bool = False
+) -> None:
+    """Show or set the scores from which an ensemble's labels are 1. They stay with it through promotions.
+
+    Parameters
+    ----------
+    name
+        Any ensemble.
+    values
+        Such as spam=0.9, or only 0.9 without label_names. The value `default` is the nodes' serving threshold.
+    json
+        Print the result as JSON.
+    """
+    changes = parse_thresholds(values)
+    with open_client(connection) as client:
+        thresholds = client.set_thresholds(name, changes) if changes else client.get_ensemble(name).thresholds
+    table = format_table([("LABEL", "THRESHOLD"), *((label, str(value)) for label, value in thresholds.items())])
+    print_result({"ensemble": name, "thresholds": thresholds}, table, json)
 
 
 @run_ensemble.command(name="list")

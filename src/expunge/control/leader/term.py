@@ -62,6 +62,7 @@ CATALOG_REQUEST_TYPES = (
     protocol.PromoteEnsemble,
     protocol.DeleteEnsemble,
     protocol.UnpinEnsemble,
+    protocol.SetThresholds,
 )
 # The type of the event that confirms each type of ledger command.
 _CONFIRMATION_TYPES: dict[type[Command], type[Event]] = {

@@ -32,6 +32,7 @@ def create_ensemble_status(machine: ControlMachine, ensemble: EnsembleDefinition
         specification=ensemble.specification,
         error=next((shard.error for shard in shards if shard.error is not None), model_error),
         has_pending_checks=is_plug_in(ensemble.specification) and ensemble.check_error is None,
+        thresholds=ensemble.get_thresholds(machine.config.serving.threshold),
     )
 
 

@@ -78,6 +78,13 @@ class EnsembleRoutes:
                 Contract(api.Promotion, query=RevisionQuery),
             ),
             Endpoint(
+                "POST",
+                "/v1/ensembles/{name}/thresholds",
+                "admin",
+                self.set_thresholds,
+                Contract(api.ThresholdChange, [api.ThresholdsBody], query=RevisionQuery),
+            ),
+            Endpoint(
                 "DELETE",
                 "/v1/ensembles/{name}",
                 "admin",
@@ -132,9 +139,23 @@ class EnsembleRoutes:
         """Make an ensemble answer the predictions that name none, from one version on."""
         name, revision = request.path_params["name"], await self._fetch_revision(request)
         catalog = await self._change_catalog(request, protocol.PromoteEnsemble(name, revision))
-        promotion = api.Promotion(name, catalog.revision)
-        await self._wait_until_served(promotion)
-        return create_json_response(promotion)
+        await self._wait_until_served(catalog.revision, f"promotes ensemble {name}", "ensemble answers")
+        return create_json_response(api.Promotion(name, catalog.revision))
+
+    async def set_thresholds(self, request: Request) -> Response:
+        """Change the scores from which an ensemble's labels are 1. No shard is retrained."""
+        changes = decode_body(await read_body(request, MAX_BODY_BYTES), api.ThresholdsBody).thresholds
+        name, revision = request.path_params["name"], await self._fetch_revision(request)
+        ensemble = await self._context.fetch_ensemble(name)
+        if not changes.keys() <= (names := ensemble.get_thresholds(0).keys()):
+            raise InvalidInputError(f"ensemble {name} has thresholds only for: {', '.join(names)}")
+        thresholds = sorted(
+            (key, value) for key, value in (dict(ensemble.thresholds) | changes).items() if value is not None
+        )
+        catalog = await self._change_catalog(request, protocol.SetThresholds(name, tuple(thresholds), revision))
+        await self._wait_until_served(catalog.revision, f"has the thresholds of ensemble {name}", "thresholds apply")
+        current_thresholds = catalog.get_ensemble(name).get_thresholds(self._context.settings.config.serving.threshold)
+        return create_json_response(api.ThresholdChange(name, current_thresholds, catalog.revision))
 
     async def delete_ensemble(self, request: Request) -> Response:
         """Delete an unpromoted ensemble, with its models and its copy of the records."""
@@ -181,13 +202,13 @@ class EnsembleRoutes:
                     raise
             await asyncio.sleep(BUSY_RETRY_SECONDS)
 
-    async def _wait_until_served(self, promotion: api.Promotion) -> None:
+    async def _wait_until_served(self, version: int, change: str, previous_state: str) -> None:
         deadline = time.monotonic() + BUSY_TIMEOUT_SECONDS
-        while not await self._context.leader.call(protocol.CheckVersionServed(promotion.version)):
+        while not await self._context.leader.call(protocol.CheckVersionServed(version)):
             if time.monotonic() >= deadline:
                 raise UnavailableError(
-                    f"version {promotion.version} promotes ensemble {promotion.ensemble}, but no predictor has loaded"
-                    " it, and the previous ensemble answers until then; `expunge status` shows the cause"
+                    f"version {version} {change}, but no predictor has loaded it, and the previous {previous_state}"
+                    " until then; `expunge status` shows the cause"
                 )
             await asyncio.sleep(BUSY_RETRY_SECONDS)
 
