@@ -1,6 +1,7 @@
 """The real leader, standbys, etcd, ledger, archive and grantors, with stand-ins for the processes of many nodes.
 
-The phases run in order: `idle`, `tokenless`, then under ingest and single erasures `steady` and each of `--waves`.
+The phases run in order: `idle`, `tokenless`, then under ingest and single erasures `steady`, `monitoring` and each
+of `--waves`.
 The leader has the first CPU to itself, the quorum's other processes the next `--quorum-cpus`, and the stand-ins the
 rest. Where `stand_in_load` is near 1, the stand-ins are the limit and the times are too high. Exits 1 if a check fails.
 """
@@ -16,6 +17,7 @@ import subprocess
 import sys
 import tempfile
 import time
+import urllib.request
 from collections import Counter
 from collections.abc import AsyncIterator, Callable
 from pathlib import Path
@@ -46,6 +48,7 @@ from expunge.cluster.deployment import resolve_local_deployment
 from expunge.cluster.temporary import TemporaryCluster
 from expunge.config import PORTS_PER_NODE, NodeConfig, ProcessSettings
 from expunge.formats import ERASURE_STATES
+from expunge.services.controller.leadership import SAMPLE_INTERVAL_SECONDS
 from expunge.services.leader_client import LeaderClient
 from expunge.services.store.node_directory import load_disk_id
 from expunge.transport.rpc import RpcPool
@@ -60,6 +63,8 @@ PROFILES: dict[str, dict[str, Any]] = {
 QUORUM_SIZE = 3
 # The real processes that the stand-ins replace. They are suspended, since the supervisor would restart killed ones.
 REPLACED_ROLES = ("trainer", "predictor", "store", "reducer")
+MONITORING_PATHS = ("/v1/status", "/metrics")
+MONITORING_REQUEST_COUNT = 5
 REQUEST_ID_COUNT = 100_000
 # An erasure is scheduled this long before its send, so that its stand-in sees it in time.
 LEAD_SECONDS = 0.05
@@ -121,6 +126,9 @@ class FleetDriver:
             await asyncio.sleep(arguments.steady_seconds / 2)
             async with self._measure_phase("steady"):
                 await asyncio.sleep(arguments.steady_seconds)
+            async with self._measure_phase("monitoring") as figures:
+                for path in MONITORING_PATHS:
+                    figures[path] = await asyncio.to_thread(self._time_requests, path)
         for index, account_count in enumerate(arguments.waves):
             await asyncio.sleep(arguments.steady_seconds / 2 * bool(index))
             async with self._measure_phase(f"wave_{index}_of_{account_count}") as figures:
@@ -185,6 +193,37 @@ class FleetDriver:
                 await asyncio.sleep(0.05)
         return round(float(times.max() - start_time), 2)
 
+    def _time_requests(self, path: str) -> dict[str, float]:
+        """A real gateway answers them, one after the other."""
+        description, durations = self._cluster.read_description(), []
+        headers = {"Authorization": f"Bearer {description.monitor_token or description.token}"}
+        for _ in range(MONITORING_REQUEST_COUNT):
+            start_time = time.monotonic()
+            with urllib.request.urlopen(
+                urllib.request.Request(description.gateway_urls[0] + path, None, headers)
+            ) as reply:
+                size = len(reply.read())
+            durations.append(time.monotonic() - start_time)
+        return {
+            "kb": round(size / 1e3),
+            "mean_seconds": round(sum(durations) / len(durations), 3),
+            "max_seconds": round(max(durations), 3),
+        }
+
+    async def _read_stage_totals(self) -> dict[tuple[str, str], protocol.StageTotal]:
+        activity = await self._leader.call(protocol.GetActivity(), self._arguments.timeout_seconds)
+        return {(total.kind, total.stage): total for total in activity.stage_totals}
+
+    async def _add_stages(
+        self, figures: dict[str, Any], old_totals: dict[tuple[str, str], protocol.StageTotal]
+    ) -> None:
+        await asyncio.sleep(SAMPLE_INTERVAL_SECONDS)
+        for (kind, stage), total in (await self._read_stage_totals()).items():
+            old = old_totals.get((kind, stage), protocol.StageTotal(kind, stage, 0, 0))
+            if total.count > old.count:
+                mean_seconds = (total.seconds - old.seconds) / (total.count - old.count)
+                figures.setdefault(f"{kind}_mean_ms", {})[stage] = round(1000 * mean_seconds)
+
     def _take_sample(self) -> Counter[str]:
         sample: Counter[str] = Counter(time=time.monotonic())
         for node, role, process in list_processes(self._cluster):
@@ -211,6 +250,7 @@ class FleetDriver:
     async def _measure_phase(self, name: str) -> AsyncIterator[dict[str, Any]]:
         await self._isolate_leader()
         figures: dict[str, Any] = {}
+        stage_totals = await self._read_stage_totals()
         profiler, before, leader_node = self._start_profiler(name), self._take_sample(), self._leader_node
         try:
             yield figures
@@ -241,6 +281,8 @@ class FleetDriver:
             share = change["STOPPED_SAMPLES"] / change["SAMPLES"]
             self.violations.append(f"P4: in {name}, {share:.2%} of the samples of a predictor found it stopped")
         await self._add_latencies(figures, before["time"], after["time"])
+        if leader_node == self._leader_node and name.startswith(("steady", "wave")):
+            await self._add_stages(figures, stage_totals)
         self.result[name] = figures
         print_progress(format_result({name: figures}))
 

@@ -49,6 +49,7 @@ from expunge.services.grantor.client import GrantorClient
 from expunge.services.leader_client import LeaderCaller, LeaderClient
 from expunge.services.predictor import version_poller
 from expunge.services.predictor.rounds import RoundRunner
+from expunge.storage import quorum_view
 from expunge.storage.quorum_view import open_quorum_view
 from expunge.transport import rpc
 
@@ -85,6 +86,8 @@ class Count(enum.IntEnum):
     INGEST_JOBS = enum.auto()
     REWRITES = enum.auto()
     BATCHES = enum.auto()
+    ROUNDS = enum.auto()
+    VERSIONS = enum.auto()
     REFUSALS = enum.auto()
     FAILED_CALLS = enum.auto()
     TOKENLESS_REQUESTS = enum.auto()
@@ -181,7 +184,7 @@ class StandInLoader:
     unreadable_keys = ()
 
     def __init__(self, lease: Lease, check_version: Callable[[], None]) -> None:
-        self.known_prefetch_number = 0
+        self.known_prefetch_number = self.applied_count = 0
         self.progress_listeners: list[Callable[[], None]] = []
         self.failure_listeners: list[Callable[[], None]] = []
         self._lease = lease
@@ -246,6 +249,7 @@ class StandInLoader:
         if (version := self._lease.select_applicable_version()) > self._lease.applied_version:
             self._check_version()  # The last moment of the old version is the most likely to break P2.
             self._lease.apply_version(version)
+            self.applied_count += 1
         self._call_listeners()
 
     def _call_listeners(self) -> None:
@@ -489,7 +493,7 @@ class StandInNode:
             if is_tokenless:
                 rounds.request_round()  # Another request always waits, and only a sample is timed.
 
-        is_tokenless = False
+        is_tokenless, counted_round_number, counted_version_count = False, 0, 0
         loader, pool = StandInLoader(lease, check_version), self._create_pool()
         link = AgentLink(self._agent, self._settings)
         rounds = RoundRunner(lease, loader, GrantorClient(pool, self._view), AgentGrantorClient(link, self._node.name))
@@ -506,6 +510,11 @@ class StandInNode:
             await asyncio.sleep(random.uniform(0.3, 0.7))
             rounds.update_stop_reason()
             check_version()
+            counts[Count.ROUNDS] += lease.started_round_number - counted_round_number
+            counts[Count.VERSIONS] += (loader.applied_count - counted_version_count) * (
+                self._index == predictor_index == 0
+            )
+            counted_round_number, counted_version_count = lease.started_round_number, loader.applied_count
             counts[Count.SAMPLES] += 1
             counts[Count.STOPPED_SAMPLES] += bool(rounds.stop_reason) or not rounds.has_lease
             if is_tokenless := predictor_index < shared.controls["tokenless_predictors"]:
@@ -553,5 +562,6 @@ def run_stand_ins(
     gc.freeze()
     gc.set_threshold(50_000)
     skip_large_fields()
+    quorum_view._READ_INTERVAL_SECONDS = 3600  # Each of this process's thousands of views would reread the file.
     with contextlib.suppress(KeyboardInterrupt):
         uvloop.run(_run_nodes(settings, shared, process_index, disks))

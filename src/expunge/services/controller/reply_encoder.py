@@ -1,15 +1,18 @@
 """Encodes a reply once, however many processes get it. The leader returns the same object to all of them."""
 
-from collections.abc import Callable
-from typing import Any
+from collections.abc import Callable, Hashable
+from typing import Any, TypeVar
 
 import msgspec
+from msgspec.structs import replace
 
 from expunge import protocol
 from expunge.control.leader.poll_batches import BatchReplies, BatchResult
 from expunge.identity.claims import Incarnation
 
-MAX_CACHED_REPLY_COUNT = 32
+Result = TypeVar("Result")
+
+MAX_CACHED_REPLY_COUNT = 64
 
 
 class ReplyEncoder:
@@ -17,22 +20,32 @@ class ReplyEncoder:
         self._get_incarnation = get_incarnation
         self._count_nodes = count_nodes
         self._encoder = msgspec.msgpack.Encoder()
-        # By `id`, oldest first. An entry keeps its reply alive, so that no other object gets that `id`.
-        self._cache: dict[int, tuple[object, msgspec.Raw]] = {}
+        # By the `id` of each reply, oldest first. An entry keeps its replies alive, so that no other object gets that.
+        self._cache: dict[Hashable, tuple[object, msgspec.Raw]] = {}
 
     def prepare_reply(self, result: Any) -> Any:
         """Return the value that the RPC server sends for `result`."""
         if isinstance(result, BatchResult):
-            replies = {id(reply): reply for reply in result.replies if reply is not None}
-            indexes = {key: index for index, key in enumerate(replies)}
-            reply_indexes = [indexes.get(id(reply)) for reply in result.replies]
-            return BatchReplies(list(map(self.prepare_reply, replies.values())), reply_indexes, self._count_nodes())
-        if not isinstance(result, protocol.VersionUpdate | protocol.SweepView):
-            return result
-        if id(result) not in self._cache:
-            is_view = isinstance(result, protocol.SweepView)
-            reply = msgspec.structs.replace(result, incarnation=self._get_incarnation()) if is_view else result
-            self._cache[id(result)] = result, msgspec.Raw(self._encoder.encode(reply))
+            if not any(isinstance(reply, protocol.VersionUpdate) for reply in result.replies):
+                return self._create_batch_replies(result)
+            return self._encode_once(tuple(map(id, result.replies)), result, self._create_batch_replies)
+        if isinstance(result, protocol.SweepView):
+            return self._encode_once(
+                id(result), result, lambda view: replace(view, incarnation=self._get_incarnation())
+            )
+        if isinstance(result, protocol.VersionUpdate):
+            return self._encode_once(id(result), result, lambda update: update)
+        return result
+
+    def _encode_once(self, key: Hashable, result: Result, create_reply: Callable[[Result], object]) -> msgspec.Raw:
+        if key not in self._cache:
+            self._cache[key] = result, msgspec.Raw(self._encoder.encode(create_reply(result)))
             if len(self._cache) > MAX_CACHED_REPLY_COUNT:
                 del self._cache[next(iter(self._cache))]
-        return self._cache[id(result)][1]
+        return self._cache[key][1]
+
+    def _create_batch_replies(self, result: BatchResult) -> BatchReplies:
+        replies = {id(reply): reply for reply in result.replies if reply is not None}
+        indexes = {key: index for index, key in enumerate(replies)}
+        reply_indexes = [indexes.get(id(reply)) for reply in result.replies]
+        return BatchReplies(list(map(self.prepare_reply, replies.values())), reply_indexes, self._count_nodes())
