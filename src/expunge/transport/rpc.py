@@ -247,8 +247,11 @@ class _ServerConnection(FrameProtocol):
         self._queue_reply(call_id, error.code, [str(error).encode()])
 
     def _queue_reply(self, call_id: int, label: str, body: Body) -> None:
-        self._replies[call_id] = (label, body)
-        self._pending_bytes += sum(map(len, body)) + _CALL_OVERHEAD_BYTES
+        if self._replies or not self.is_writable:
+            self._replies[call_id] = (label, body)
+            self._pending_bytes += sum(map(len, body)) + _CALL_OVERHEAD_BYTES
+        else:
+            self.send_frame(call_id, label, body)
         self._flush_replies()
 
     def _take_reply(self, call_id: int) -> tuple[str, Body]:

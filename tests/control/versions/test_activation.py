@@ -6,10 +6,12 @@ import pytest
 
 from expunge.catalog import MAX_SHARD_COUNT
 from expunge.control.quorum.lease import NO_VERSION, Lease
+from expunge.control.state.deltas import apply_page_deltas
 from expunge.control.versions import activation
-from expunge.control.versions.activation import PredictorRegistry, VersionActivator, VersionSnapshot
+from expunge.control.versions.activation import VersionActivator, VersionSnapshot
+from expunge.control.versions.predictors import PredictorRegistry
 from expunge.formats import VersionHeader, VoterPage, create_object_key, get_shard_group
-from tests.support.control import create_version_poll
+from tests.support.control import create_reference, create_version_poll
 
 STEP_SECONDS = 0.01
 STREAM_SECONDS = 30
@@ -102,3 +104,21 @@ def test_predictor_that_skipped_an_offer_gets_all_its_pages_when_it_becomes_acti
     activator.advance_versions(NO_VERSION, 3)
     update = activator.answer_poll(create_version_poll(1, known_version=3, loaded_versions=(3,)), [], False, 3)
     assert (update.active_version, update.header.version, update.pages) == (2, 2, pages)
+
+
+def test_predictor_that_lacks_the_active_version_gets_only_its_changes_although_a_later_one_is_offered():
+    registry = PredictorRegistry()
+    activator = VersionActivator(registry, 1, 0)
+    pages = {
+        version: {
+            0: VoterPage({0: create_reference("shard-0/1-model"), 1: create_reference(f"shard-1/{version}-model")})
+        }
+        for version in (1, 2, 3)
+    }
+    for version in (1, 2, 3):
+        registry.record_poll(create_version_poll(min(version, 2), "serving"), version)
+        activator.record_commit(VersionSnapshot(VersionHeader(version, [version]), pages[version]), version)
+        activator.advance_versions(NO_VERSION, version)
+    update = activator.answer_poll(create_version_poll(1), [], False, 3)
+    assert (update.header.version, update.pages, list(update.page_deltas[0].changed.voters)) == (2, {}, [1])
+    assert apply_page_deltas(pages[1], update) == pages[2]

@@ -31,19 +31,19 @@ class DeltaLog(Generic[Value, Delta]):
     def __init__(self, create_delta: Callable[[Value, Value], Delta]) -> None:
         self._create_delta = create_delta
         self._values: dict[int, Value] = {}
-        self._deltas: dict[int, Delta] = {}
+        self._deltas: dict[tuple[int, int], Delta] = {}
 
     def append_value(self, number: int, value: Value) -> None:
         self._values[number], self._deltas = value, {}
         if len(self._values) > MAX_BASE_COUNT:
             del self._values[next(iter(self._values))]
 
-    def find_delta(self, base_number: int) -> Delta | None:
-        """Return the delta from value `base_number` to the latest, or None if that value is not known."""
-        if base_number not in self._deltas and base_number in self._values:
-            latest = next(reversed(self._values.values()))
-            self._deltas[base_number] = self._create_delta(self._values[base_number], latest)
-        return self._deltas.get(base_number)
+    def find_delta(self, base_number: int, number: int | None = None) -> Delta | None:
+        """Return the delta from value `base_number` to `number`, by default the latest, or None if one is unknown."""
+        number = next(reversed(self._values), 0) if number is None else number
+        if (base_number, number) not in self._deltas and base_number in self._values and number in self._values:
+            self._deltas[base_number, number] = self._create_delta(self._values[base_number], self._values[number])
+        return self._deltas.get((base_number, number))
 
 
 def compute_list_digest(data: bytes) -> bytes:

@@ -187,7 +187,7 @@ class VersionActivator:
             self._reply_state, self._replies = state, {}
         key = (version, known_version, is_skipped, is_announced, prefetch_number, bool(nodes))
         if (update := self._replies.get(key)) is None or (nodes and update.nodes is not nodes):
-            deltas = self._page_log.find_delta(known_version) if snapshot is self._offer else None
+            deltas = self._page_log.find_delta(known_version, version) if known_version <= version else None
             page_versions = snapshot.header.page_versions
             changed_indexes = (index for index in snapshot.pages if page_versions[index] > known_version or is_skipped)
             pages = {index: snapshot.pages[index] for index in changed_indexes} if deltas is None else {}

@@ -33,6 +33,12 @@ from expunge.services.controller.quorum_driver import QuorumDriver
 from expunge.services.controller.quorum_probe import QuorumProbe
 from expunge.services.controller.reply_encoder import ReplyEncoder
 from expunge.services.controller.rollback_guard import RollbackGuard
+from expunge.services.controller.status_summary import (
+    GetStatusSummary,
+    StatusSummary,
+    compute_max_age_seconds,
+    create_summary,
+)
 from expunge.services.identity import create_identity
 from expunge.services.pacing import Pacer
 from expunge.services.shared_reads import SharedReads
@@ -99,7 +105,8 @@ class Leadership:
         self._watch_times: dict[str, float] = {}
         self._reachability = Reachability()
         self._status_reads = SharedReads()
-        self._next_status_time = -math.inf
+        self._next_status_time = self._summary_expiry_time = -math.inf
+        self._summary: StatusSummary | None = None
         self._tick_due = asyncio.Event()
         self._tasks: set[asyncio.Task[None]] = set()
         # Done once the term is over. Its exception is the reason.
@@ -133,6 +140,10 @@ class Leadership:
             return self._quorum_driver.handle_request(request, self.leader.machine)
         if isinstance(request, protocol.GetClusterStatus):
             return self._status_reads.join_read(request, partial(self._encode_status, request))
+        if isinstance(request, GetStatusSummary):
+            if (summary := self._summary) and time.monotonic() < self._summary_expiry_time:
+                return self._run_query(lambda: summary, is_linearizable=True)
+            return self._status_reads.join_read(request, self._summarize_status)
         if isinstance(request, protocol.GetActivity):
             return self._run_query(lambda: self._monitor.activity, is_linearizable=False)
         if isinstance(request, protocol.PollGrantor):
@@ -244,6 +255,15 @@ class Leadership:
                 await self._log.store.compact()
 
     async def _encode_status(self, request: protocol.GetClusterStatus, close_read: Callable[[], None]) -> bytes:
+        return msgspec.json.encode(await self._read_status(request, close_read))
+
+    async def _summarize_status(self, close_read: Callable[[], None]) -> StatusSummary:
+        status = await self._read_status(protocol.GetClusterStatus(), close_read)
+        self._summary = create_summary(status)
+        self._summary_expiry_time = time.monotonic() + compute_max_age_seconds(status.total_shards)
+        return self._summary
+
+    async def _read_status(self, request: protocol.GetClusterStatus, close_read: Callable[[], None]) -> ClusterStatus:
         """A status visits every shard. One for each request would delay a wave's jobs, or even the heartbeats."""
 
         def read_status() -> ClusterStatus:
@@ -258,7 +278,7 @@ class Leadership:
         status = await self._run_query(read_status, is_linearizable=True)
         if not self.leader.machine.is_version_served(status.version):
             status = replace(status, is_version_served=False, is_settled=False)
-        return msgspec.json.encode(status)
+        return status
 
     def _create_status(self, request: protocol.GetClusterStatus) -> ClusterStatus:
         median_commit_seconds = statistics.median(self._commit_durations)

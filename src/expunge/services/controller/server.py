@@ -29,6 +29,7 @@ from expunge.services.controller.quorum_driver import QuorumDriver
 from expunge.services.controller.quorum_probe import QuorumProbe
 from expunge.services.controller.rollback_guard import RollbackGuard
 from expunge.services.controller.standby import POLL_SECONDS, TAKEOVER_SECONDS, Standby
+from expunge.services.controller.status_summary import GetStatusSummary
 from expunge.services.identity import (
     CLUSTER_ID_KEY,
     IDENTITY_KEY,
@@ -278,7 +279,7 @@ async def run_controller(settings: ProcessSettings, stop: asyncio.Event) -> None
         if request_type.__module__ == protocol.__name__
     }
     handlers[protocol.ProbeLeader] = controller.answer_probe
-    handlers[PollTrainers] = handlers[PollPredictors] = controller.handle_request
+    handlers |= dict.fromkeys((PollTrainers, PollPredictors, GetStatusSummary), controller.handle_request)
     handlers[protocol.PollGrantor] = controller.answer_grantor
     handlers[VerifyArchiveAccess] = ArchiveVerifier(settings).verify_access
     handlers[ProbeArchiveWrite] = partial(probe_archive_write, settings)

@@ -34,7 +34,8 @@ from expunge.api import ClusterStatus, Health, StatusErrorBody
 from expunge.config import ProcessSettings
 from expunge.control.status.health import PROBLEM_SEVERITIES, create_status_error
 from expunge.errors import OverloadedError, UnavailableError
-from expunge.protocol import ACKNOWLEDGMENT_BOUNDS_SECONDS, ClusterActivity, GetActivity, GetClusterStatus
+from expunge.protocol import ACKNOWLEDGMENT_BOUNDS_SECONDS, ClusterActivity, GetActivity
+from expunge.services.controller.status_summary import GetStatusSummary, StatusSummary
 from expunge.services.gateway.backups import read_backup_time
 from expunge.services.gateway.machine_metrics import MachineMetrics
 from expunge.services.leader_client import LeaderClient
@@ -70,18 +71,18 @@ class GatewayMetrics(Collector):
     async def get_metrics(self, request: Request) -> Response:
         """Return the metrics in Prometheus's text format."""
         try:
-            status_data, activity, backup_metrics = await asyncio.gather(
-                self._leader.call(GetClusterStatus(), STATUS_TIMEOUT_SECONDS),
+            summary, activity, backup_metrics = await asyncio.gather(
+                self._leader.call(GetStatusSummary(), STATUS_TIMEOUT_SECONDS),
                 self._leader.call(GetActivity(), STATUS_TIMEOUT_SECONDS),
                 self._read_backup_metrics(),
             )
         except (UnavailableError, OverloadedError) as error:
             self._cluster_metrics = list(_collect_verdict(create_status_error(error)))
         else:
-            status = msgspec.json.decode(status_data, type=ClusterStatus)
+            status = msgspec.json.decode(summary.status, type=ClusterStatus)
             self._cluster_metrics = [
                 *_collect_verdict(status),
-                *_collect_status(status),
+                *_collect_status(status, summary),
                 *_collect_nodes(status),
                 *_collect_activity(activity),
                 *backup_metrics,
@@ -115,12 +116,11 @@ def _collect_verdict(status: ClusterStatus | StatusErrorBody) -> Iterator[Metric
     yield problems
 
 
-def _collect_status(status: ClusterStatus) -> Iterator[Metric]:
-    shards = status.shards
+def _collect_status(status: ClusterStatus, summary: StatusSummary) -> Iterator[Metric]:
     gauges = {
         "version": ("The committed ensemble version.", status.version),
         "voting_shards": ("Shards that vote.", status.voting_shards),
-        "nonempty_shards": ("Shards that have records.", sum(shard.state != "empty" for shard in shards)),
+        "nonempty_shards": ("Shards that have records.", summary.nonempty_shard_count),
         "min_voting_share": ("The configured vote floor.", status.min_voting_share),
         "records": ("Remaining records.", status.record_count),
         "queued_erasures": ("Erasures that are not yet acknowledged.", status.queued_erasures),
@@ -129,8 +129,8 @@ def _collect_status(status: ClusterStatus) -> Iterator[Metric]:
         "oldest_unpurged_erasure_seconds": ("Age of the oldest unpurged erasure.", status.oldest_unpurged_seconds),
         "erasure_deadline_seconds": ("The configured deadline.", status.deadline_seconds),
         "unfolded_batches": ("Ingest batches that await the trainers.", status.unfolded_batches),
-        "failed_audit_shards": ("Shards whose last audit failed.", sum(shard.has_failed_audit for shard in shards)),
-        "failing_shards": ("Shards whose last job failed.", sum(shard.error is not None for shard in shards)),
+        "failed_audit_shards": ("Shards whose last audit failed.", summary.failed_audit_shard_count),
+        "failing_shards": ("Shards whose last job failed.", summary.failing_shard_count),
         "median_commit_seconds": ("Median duration of the leader's recent commits.", status.median_commit_seconds),
         "unreachable_services": (
             "Unreachable controllers, ledger nodes and etcd members.",
