@@ -89,7 +89,7 @@ def test_every_arrow_type_of_labels_gives_the_records_of_json(tmp_path, table):
                 "negative_labels": "ok",
             },
         ),
-        ("a.parquet", STRUCT_TABLE.flatten(), {}),
+        ("a.parquet", STRUCT_TABLE.flatten().set_column(4, "weight", pa.array([2.5, float("nan"), None])), {}),
         ("a.parquet", STRUCT_TABLE.flatten().set_column(2, "spam", pa.array([1.0, float("nan"), None])), {}),
     ],
 )
@@ -113,7 +113,7 @@ def test_export_of_a_user_reads_back(tmp_path, suffix):
         ({"labels": ["spam"]}, "field labels: must be an object"),
         ({}, "field labels: is required"),
         ({"label": 1}, "field label: is read by no ensemble"),
-        *(({"labels": {}, "weight": value}, "field weight: must be above 0") for value in (0, -1, 1e-60, 1e7)),
+        *(({"labels": {}, "weight": value}, "field weight: must be a number above 0") for value in (0, -1, 1e-60, 1e7)),
         ({"labels": {}, "features": [1]}, "field features: must have 2 values"),
         ({"labels": {}, "features": [1, 1e300]}, "field features: must hold finite"),
     ],
@@ -152,8 +152,9 @@ def test_single_label_cluster_refuses_the_field_in_a_request_and_ignores_its_col
         ("user_id,text,x\nu1,a,1\n", {"label_columns": "sapm=x"}, "--label-columns has the name sapm"),
         ("user_id,text,spam\nu1,a,1\n", {"label_columns": "scam=y"}, "no column for labels.scam"),
         ("user_id,text,spam\nu1,a,1\nu2,b,maybe\n", {}, "line 3, field labels.spam: is not 0 or 1"),
-        ("user_id,text,spam,weight\nu1,a,1,heavy\n", {}, "line 2, field weight: must be above 0"),
+        ("user_id,text,spam,weight\nu1,a,1,heavy\n", {}, "line 2, field weight: must be a number above 0"),
         ("user_id,text,label\nu1,a,1\n", {}, "field label: is read by no ensemble"),
+        ("user_id,text,labels,scam\nu1,a,{},1\n", {}, "has both the column labels and a column for scam"),
         ("user_id,text,labels\nu1,a,spam\n", {}, "field labels: must be an object"),
         ("user_id,text,spam,scam\nu1,a,1,0\nwho,what,scam,spam\nu2,b,1,0\n", {}, "header of a second table"),
         (
@@ -176,9 +177,14 @@ def test_old_file_is_read_while_an_ensemble_reads_its_label(tmp_path):
 
 
 def test_inputs_need_neither_ids_nor_labels(tmp_path):
-    (path := tmp_path / "a.csv").write_text('text\nhello\n"a, b"\n')
+    (path := tmp_path / "a.csv").write_text('text\nhello\n""\n"a, b"\n')
     (table,) = read_inputs(path, ENSEMBLE, RecordMapping())
-    assert table.to_pydict() == {"user_id": [None] * 2, "record_id": [None] * 2, "text": ["hello", "a, b"]}
+    assert table.to_pydict() == {
+        "line": [2, 4],
+        "user_id": [None] * 2,
+        "record_id": [None] * 2,
+        "text": ["hello", "a, b"],
+    }
     path.write_text("record_id,text,features,label\n7,hello,1 2,?\n8,bye,1,?\n")
     with pytest.raises(InvalidInputError, match="line 3, field features: must have 2 values"):
         list(read_inputs(path, ENSEMBLE, RecordMapping()))

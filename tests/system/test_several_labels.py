@@ -174,7 +174,7 @@ def test_files_and_backups_keep_every_field(start_cluster, tmp_path):
         "flagged_counts"
     ]
     scores = pq.read_table(paths["scores.parquet"])
-    assert scores["row"].to_pylist() == list(range(1, 3001))
+    assert scores["line"].to_pylist() == list(range(2, 3002))
     assert 0 < flagged_counts["scam"] == sum(score >= 0.25 for score in scores["scam.score"].to_pylist())
 
     run_backup(cluster, paths["backup"])

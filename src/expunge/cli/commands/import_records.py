@@ -21,6 +21,7 @@ from expunge.client.sync_client import Client
 from expunge.config import EnsembleConfig
 from expunge.data.records.arrow_records import VERBATIM_METADATA
 from expunge.data.records.dates import KEEP_UNDATED_METADATA
+from expunge.data.records.extra_fields import reads_single_label
 from expunge.data.records.named_labels import get_label_matrix
 from expunge.data.records.schema import concatenate_records
 from expunge.errors import ExpungeError, ForbiddenError, InvalidInputError, UnavailableError
@@ -115,7 +116,7 @@ def run_import_records(
             client.wait_until_trained(result.batch_number)
             progress.update(task, total=1, completed=1)
             result.is_trained = True
-    print_result(result, describe_result(result, rejects_file), json)
+    print_result(result, describe_result(result, rejects_file, source.ensemble), json)
 
 
 def check_status_scope(client: Client) -> None:
@@ -223,7 +224,7 @@ def count_conflicts(client: Client, tables: Iterator[pa.Table]) -> int:
     return len(set(conflict_ids).intersection(record_ids.to_pylist()))
 
 
-def describe_result(result: ImportResult, rejects_file: Path | None) -> str:
+def describe_result(result: ImportResult, rejects_file: Path | None, fields: EnsembleConfig) -> str:
     if result.is_dry_run:
         lines = [f"{result.record_count:,} records are valid. Nothing was sent."]
     else:
@@ -231,7 +232,8 @@ def describe_result(result: ImportResult, rejects_file: Path | None) -> str:
         lines = [f"Imported {result.accepted:,} records. {state}"]
     if result.single_label_count:
         negative_count = result.single_label_count - result.positive_count
-        lines.append(f"Labels: {result.positive_count:,} positive, {negative_count:,} negative.")
+        note = "" if reads_single_label(fields) else " No ensemble learns this field `label`; see default_label_name."
+        lines.append(f"Labels: {result.positive_count:,} positive, {negative_count:,} negative.{note}")
     for name, (negative_count, positive_count) in result.label_counts.items():
         unknown_count = result.record_count - positive_count - negative_count
         lines.append(

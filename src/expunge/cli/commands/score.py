@@ -20,9 +20,8 @@ from expunge.files.readers.inputs import read_inputs
 from expunge.files.writers import write_tables
 
 
-def create_score_table(inputs: pa.Table, prediction: Prediction, first_row_number: int) -> pa.Table:
-    columns = {"row": pa.array(range(first_row_number, first_row_number + len(inputs)), pa.int64())}
-    columns |= {field: inputs[field] for field in ID_FIELDS}
+def create_score_table(inputs: pa.Table, prediction: Prediction) -> pa.Table:
+    columns = {name: inputs[name] for name in (inputs.column_names[0], *ID_FIELDS)}
     for name, output in list_outputs(prediction).items():
         prefix = f"{name}." if prediction.outputs else ""
         columns[f"{prefix}score"] = pa.array(output.scores, pa.float64())
@@ -46,7 +45,7 @@ def run_score(
     ----------
     file
         A file with the column text or features, in any format that `expunge import` reads. The columns user_id and
-        record_id are optional, and are copied to the output.
+        record_id are optional, and are copied to the output, after the number of the line or the row.
     output
         A .parquet, .csv, .tsv or .jsonl file. It appears only when it is complete. Erasures do not reach it.
     ensemble
@@ -66,7 +65,7 @@ def run_score(
         def iterate_scores() -> Iterator[pa.Table]:
             nonlocal row_count
             for part, prediction in predict_tables(client, inputs):
-                yield create_score_table(part, prediction, row_count + 1)
+                yield create_score_table(part, prediction)
                 row_count += len(part)
                 versions.add(prediction.version)
                 flagged_counts.update({name: sum(item.labels) for name, item in list_outputs(prediction).items()})

@@ -402,7 +402,9 @@ class _Converter:
             raise self._create_type_error("weight", "a number", array)
         values = np.asarray(array.cast(pa.float64(), safe=False).cast(pa.float32()).fill_null(1))
         is_valid = (values > 0) & (values <= MAX_RECORD_WEIGHT)
-        self._reject_rows(~is_valid, "weight", f"must be above 0, and at most {MAX_RECORD_WEIGHT:,.0f}")
+        self._reject_rows(
+            ~is_valid, "weight", f"must be a number above 0, such as 0.5, and at most {MAX_RECORD_WEIGHT:,.0f}"
+        )
         return pa.array(values, mask=values == 1)
 
     def _convert_revisions(self, record_ids: pa.ChunkedArray) -> np.ndarray:

@@ -152,9 +152,9 @@ class ColumnFinder:
             return [match_selector(names, selector, self._has_positions) for selector in self._selectors[field]]
         if not field.startswith(LABEL_PREFIX):
             return [_match_name(names, field)]
-        # A column with only the label's name counts too, unless that is a record field or the file has `labels`.
+        # A column with only the label's name counts too, unless that is a record field.
         name, indexes = field.removeprefix(LABEL_PREFIX), match_selector(names, field, has_positions=False)
-        if indexes or _match_name(self._fields, name) or ("labels" in self._fields and _match_name(names, "labels")):
+        if indexes or _match_name(self._fields, name):
             return [indexes]
         return [match_selector(names, name, has_positions=False)]
 

@@ -32,12 +32,17 @@ def convert_extra_columns(
                 errors |= {index: (field, reason) for index, reason in reasons.items() if index not in errors}
             else:
                 values = convert_numbers(columns[0]) if field == "weight" else convert_features(columns)
-                is_missing = functools.reduce(pc.and_, (replace_null_spellings(item).is_null() for item in columns))
+                masks = (replace_null_spellings(column).is_null(nan_is_null=True) for column in columns)
+                is_missing = functools.reduce(pc.and_, masks)
                 arrays[field] = pc.if_else(is_missing, pa.scalar(None, values.type), values)
         except (pa.ArrowNotImplementedError, pa.ArrowInvalid):
             raise InvalidInputError(f"field {field}: cannot convert a column of type {columns[0].type}") from None
     if named_labels and "labels" in arrays:
-        raise InvalidInputError("has both the column labels and columns for single names; remove one kind")
+        names = ",".join(named_labels)
+        raise InvalidInputError(
+            f"has both the column labels and a column for {names}; remove one kind, or give --label-columns {names} to"
+            " ignore the column labels"
+        )
     return arrays | ({"labels": join_label_columns(named_labels)} if named_labels else {})
 
 

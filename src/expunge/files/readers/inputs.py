@@ -20,7 +20,10 @@ from expunge.files.record_mapping import RecordMapping
 
 
 def read_inputs(path: Path, ensemble: EnsembleConfig, mapping: RecordMapping) -> Iterator[pa.Table]:
-    """Yield ID_FIELDS as the file spells them, or null, and the validated inputs. An invalid row raises an error."""
+    """Yield each row's position, its ID_FIELDS as the file spells them or null, and its validated inputs.
+
+    The first column is named `line` or `row`, as in error messages. An invalid row raises InvalidInputError.
+    """
     with translate_file_errors(path, mapping):
         file_format = mapping.format or detect_file_format(path)
         finder = ColumnFinder(ensemble, mapping, has_positions=file_format != "jsonl", reads_only_inputs=True)
@@ -49,4 +52,4 @@ def _convert_block(block: ParsedBlock, ensemble: EnsembleConfig, mapping: Record
         columns = {"text": block.columns.get("text", nulls)[0]}
         columns |= convert_extra_columns(block, LabelConverter(mapping), True, {})
     ids = {field: decode_column(block.columns.get(field, nulls)[0]).cast(pa.large_string()) for field in ID_FIELDS}
-    return pa.table(ids | validate_inputs(pa.table(columns), ensemble))
+    return pa.table({block.position_unit: block.positions} | ids | validate_inputs(pa.table(columns), ensemble))
