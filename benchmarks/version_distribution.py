@@ -61,7 +61,7 @@ async def measure_cluster(models: Models, node_count: int, arguments: argparse.N
                 hop_count = await count_serial_hops(cluster)
         medians = {name: round(statistics.median(item[name] for item in samples), 2) for name in samples[0]}
         result[kind] = medians | {"worst_ms": round(max(item["last_node_ms"] for item in samples)), "hops": hop_count}
-        print_progress(f"{node_count} nodes, {kind}: {result[kind]}")
+        print_progress(f"{node_count} nodes, {kind}, ms: {[round(item['last_node_ms']) for item in samples]}")
     return result
 
 

@@ -10,7 +10,7 @@ import logging
 from collections.abc import Iterator, Mapping
 from typing import NamedTuple
 
-from expunge.control.replicas import REPLICA_COUNT
+from expunge.control.replicas import REPLICA_COUNT, get_placement_group
 from expunge.errors import UnavailableError, UnreadableModelsError
 from expunge.formats import Voter
 from expunge.models.fused_ensemble import Accumulators, Fusion, copy_accumulators
@@ -29,6 +29,7 @@ MAX_RUNNING_COUNT = 16
 MAX_SUM_BYTES = 256 * 1024**2
 # A substitute alternates between two sums for each part, so it keeps two of any size.
 MIN_CACHED_COUNT = 2
+SUPERSEDED_IDLE_SECONDS = 1
 # The models that one sum holds at a time, beside the cache.
 MAX_BATCH_BYTES = 64 * 1024**2
 
@@ -58,6 +59,8 @@ class PartialSums:
         async with self._slots:
             self.cache.reserve_bytes(self._layout.sum_bytes)
             accumulators, added_voters = await self._subtract_from_nearest_sum(key.voters)
+            if self._layout.sum_bytes > MAX_SUM_BYTES:
+                self._drop_superseded_sums(key.voters)
             unreadable_voters: set[Voter] = set()
             for batch in _split_batches(added_voters):
                 unreadable_voters |= await self._read_and_add_models(accumulators, batch)
@@ -69,6 +72,13 @@ class PartialSums:
         if unreadable_voters:
             raise UnreadableModelsError.from_keys(voter.reference.key for voter in unreadable_voters)
         return partial_sum
+
+    def _drop_superseded_sums(self, voters: VoterSet) -> None:
+        """Drop the sums that have a shard of `voters`, unless a predictor is still fetching their parts."""
+        groups = {get_placement_group(voter.reference.key) for voter in voters}
+        for key in self.cache.list_idle_keys(SUPERSEDED_IDLE_SECONDS):
+            if any(get_placement_group(voter.reference.key) in groups for voter in key.voters):
+                self.cache.drop_result(key)
 
     async def _subtract_from_nearest_sum(self, voters: VoterSet) -> tuple[Accumulators, VoterSet]:
         """Return new accumulators that hold a subset of `voters`, and the voters that they lack."""
