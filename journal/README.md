@@ -86,6 +86,7 @@ before the split into subpackages.
 - [Sums in stripes, without a root](decisions/striped-sums.md)
 - [Changed models travel through trees](decisions/changed-models-through-trees.md)
 - [Whole sums in rows of nodes](decisions/sums-in-rows.md)
+- [Large fused models](decisions/large-fused-models.md)
 - [Adopting jobs, and slow nodes](decisions/job-adoption.md)
 - [Where new records wait, and what a purge waits for](decisions/ingest-placement.md)
 - [Scheduling a wave that lasts seconds](decisions/short-waves.md)

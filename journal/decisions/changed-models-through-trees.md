@@ -38,3 +38,32 @@ then reads all of its models. So a slow parent costs its subtree one hedge delay
 
 **Superseded loads are not cancelled at once.** A replaced offer can still become active, and the next version usually differs from it by one fence. So that load
 waits for the sum in progress and then subtracts the model. Cheap loads bypass the limit of two versions, and a load is cancelled once a later version is loaded.
+
+## Measured
+
+`benchmarks/version_distribution.py` runs the real reducers and sum loaders in simulated time: 4,096 shards of `subword`, links of 45 MB/s, and one core for each node, whose
+measured CPU time advances its clock. It has no TLS or sockets, and its links carry nothing else. **No figure here is from separate machines.** Old and new ran alternately with three seeds at 16
+and 48 nodes, and once at 200, on a machine with a load average of 20 to 45. Bytes, calls and hops are exact. The earlier code's CPU time is somewhat distorted, because its nodes shared two caches in one process.
+
+| Version | Nodes | Last node, ms: before | After | Busiest node's MB: before | After | Its CPU, ms: before | After | Serial hops: before; after |
+|---|---|---|---|---|---|---|---|---|
+| A fence | 16 | 144-174 | 32-34 | 2.7 | 0.52 | 70-114 | 6-8 | 3; 4 |
+| | 48 | 207-293 | 45-48 | 4.5-5.6 | 0.52 | 95-108 | 11-15 | 3; 5 |
+| | 200 | 562 | 47 | 19.1 | 0.52 | 162 | 9 | 3; 6 |
+| One replaced model | 16 | 159-185 | 41-45 | 2.7 | 1.0 | 99-115 | 8-13 | 3; 4 |
+| | 48 | 192-290 | 49-50 | 4.5-5.6 | 1.0 | 71-86 | 13-15 | 3; 5 |
+| | 200 | 548 | 56 | 19.1 | 1.05 | 163 | 11 | 3; 6 |
+
+The critical path still grows, by one hop for each factor of four in nodes. A fence takes 47 ms against 29 ms of transfers. Probably the owner's link causes the rest, since it
+also serves as an inner node; I did not trace that. Smaller pieces would shorten each level, and cost more calls.
+
+With one faulty node, 1,024 shards, and one run of four versions each, the time of a fence on the other nodes:
+
+| Fault | Nodes | Before, ms: median; worst | After |
+|---|---|---|---|
+| A link of 20 Mbit/s | 16 | 716; 843 | 97; 101 |
+| | 48 | 811; 1,232 | 103; 133 |
+| No answer | 16 | 133; 1,062 | 99; 99 |
+| | 48 | 139; 1,279 | 102; 133 |
+
+The slow node itself needs 0.1 s for a model, where a sum took 0.6 s. An acknowledgment waits for its predictor too.

@@ -1,5 +1,7 @@
 # Sums in stripes, without a root
 
+[Trees of changed models](changed-models-through-trees.md) and [rows](sums-in-rows.md) have since changed this design.
+
 ## Problem
 
 The [tree of reducers](sum-distribution.md) needed its root. With six real reducers and one fault on the root, which still answered
