@@ -16,7 +16,7 @@ from expunge.control.quorum.lease import Lease
 from expunge.errors import AttemptClosedError, ForeignNodeError, StateChangedError
 from expunge.services.agent import client as agent_client
 from expunge.services.agent.client import AgentGrantorClient, AgentLeaderClient, AgentLink
-from expunge.services.agent.server import Agent
+from expunge.services.agent.server import MAX_BATCH_TRAINER_COUNT, Agent
 from expunge.services.grantor.client import GrantorClient, RenewLeases
 from expunge.services.identity import create_identity
 from expunge.services.predictor.rounds import RoundRunner
@@ -110,6 +110,17 @@ async def test_reply_reaches_its_own_poll_and_the_others_are_sent_again(node):
     assert repeated_batch.hold_seconds < batch.hold_seconds
     reply.set_result(create_replies(0))
     assert await polls[batch.polls[0].trainer_id] == ASSIGNMENT
+
+
+async def test_node_with_many_slots_has_several_batches(node):
+    polls = [start_job_poll(node, str(index)) for index in range(MAX_BATCH_TRAINER_COUNT + 1)]
+    counts = {}
+    while sum(counts.values()) < len(polls):
+        batch, _ = await node.calls.get()
+        counts[batch.agent_id] = len(batch.polls)
+    assert sorted(counts.values()) == [1, MAX_BATCH_TRAINER_COUNT]
+    for poll in polls:
+        poll.cancel()
 
 
 async def test_batch_has_only_the_last_poll_of_a_predictor_and_none_after_its_release(node):

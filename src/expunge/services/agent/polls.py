@@ -57,6 +57,9 @@ class PollBatcher:
         self._is_batch_scheduled = False
         self.node_count = 0
 
+    def count_polls(self) -> int:
+        return len(self._polls)
+
     def hold_poll(self, request: Any) -> asyncio.Future[msgspec.Raw]:
         reply: asyncio.Future[msgspec.Raw] = self._loop.create_future()
         self._polls[reply] = _HeldPoll(request, self._loop.time())

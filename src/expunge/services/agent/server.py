@@ -4,6 +4,8 @@ import asyncio
 import math
 from typing import Any
 
+import msgspec
+
 from expunge import protocol
 from expunge.config import ProcessSettings
 from expunge.control.leader.poll_batches import PollPredictors, PollTrainers
@@ -22,13 +24,16 @@ from expunge.transport.rpc import Handler, RpcPool, RpcServer
 # The batches a second that the leader gets from all agents. A slot is idle while its poll waits, so those have more.
 MAX_PREDICTOR_BATCH_RATE = 2000
 MAX_TRAINER_BATCH_RATE = 8000
+# Each job makes the leader examine its trainer's whole batch again, so a node with more slots has several.
+MAX_BATCH_TRAINER_COUNT = 8
 
 
 class Agent:
     def __init__(self, settings: ProcessSettings, pool: RpcPool, tasks: asyncio.TaskGroup) -> None:
         self._identity = create_identity(settings), describe_object_store(settings)
         self._leader = LeaderClient(pool, settings)
-        self._trainers = PollBatcher(self._leader, PollTrainers, MAX_TRAINER_BATCH_RATE, tasks)
+        self._tasks = tasks
+        self._trainer_batchers: list[PollBatcher] = []
         self._predictors = PollBatcher(self._leader, PollPredictors, MAX_PREDICTOR_BATCH_RATE, tasks)
         self._rounds = RoundBatcher(
             GrantorClient(pool, open_quorum_view(settings)),
@@ -40,12 +45,18 @@ class Agent:
     def get_handlers(self) -> dict[type[Request[Any]], Handler]:
         return {
             **dict.fromkeys(FORWARDED_REQUEST_TYPES, self._forward_request),
-            protocol.PollJobs: self._trainers.hold_poll,
+            protocol.PollJobs: self._hold_job_poll,
             protocol.PollVersion: self._predictors.hold_version_poll,
             protocol.ReleasePredictor: self._release_predictor,
             ForwardRound: self._rounds.forward_round,
             ProbeAgent: self._get_identity,
         }
+
+    def _hold_job_poll(self, request: protocol.PollJobs) -> asyncio.Future[msgspec.Raw]:
+        batchers = self._trainer_batchers
+        if all(batcher.count_polls() >= MAX_BATCH_TRAINER_COUNT for batcher in batchers):
+            batchers.append(PollBatcher(self._leader, PollTrainers, MAX_TRAINER_BATCH_RATE, self._tasks))
+        return next(item for item in batchers if item.count_polls() < MAX_BATCH_TRAINER_COUNT).hold_poll(request)
 
     async def _forward_request(self, request: Request[Reply]) -> Reply:
         return await self._leader.call(request)
