@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from expunge.config import EnsembleConfig, ModelConfig, TrainingSpecification
 from expunge.errors import InvalidInputError
@@ -52,7 +53,7 @@ def test_only_what_trains_is_checkpointed():
     model = load_model(specification)
     state = train_slices(model, create_slices(specification))
     assert sorted(model.export_weights(state)) == ["3.mean", "4.bias", "4.weight"]
-    assert state["module/3.count"] == state["step_count"] == 4 + 1 + 2 + 8
+    assert state["module/3.num_batches_tracked"] == state["step_count"] == 4 + 1 + 2 + 8
     assert not any(name.startswith("module/0.") for name in state)
 
 
@@ -90,3 +91,36 @@ def test_wrong_shape_and_missing_gpu_have_clear_errors():
         with pytest.raises(InvalidInputError, match="finds no GPU"):
             load_model(create_specification(device="cuda"))
     assert load_model(create_specification(device="cuda"), "serving").create_state()
+
+
+def test_module_that_changes_itself_on_one_input_affects_no_other_input_or_shard():
+    specification = create_specification("CachingModel")
+    model, slices = load_model(specification), create_slices(specification)
+    inputs, labels = slices[0]
+    weights = model.export_weights(train_slices(model, slices))
+    train_slices(model, [(1000 * inputs, labels)])
+    assert compute_weights_digest(model.export_weights(train_slices(model, slices))) == compute_weights_digest(weights)
+    for compute_logits in (model.fold_weights(weights), lambda inputs: model.compute_logits(weights, inputs)):
+        logits = compute_logits(np.stack([inputs[0], 1000 * abs(inputs[1])] * 2))
+        assert logits[2:].tolist() == logits[:2].tolist()
+        assert compute_logits(inputs[:1])[0] == logits[0]
+
+
+def test_change_of_a_frozen_parameter_is_refused():
+    specification = create_specification("RenormalizingModel")
+    model, slices = load_model(specification), create_slices(specification)
+    with pytest.raises(InvalidInputError, match=r"frozen parameter 0\.weight"):
+        model.fold_weights(model.export_weights(model.create_state()))(slices[0][0])
+    with pytest.raises(InvalidInputError, match=r"frozen parameter 0\.weight"):
+        train_slices(load_model(specification), slices)
+
+
+def test_integer_buffer_reaches_the_predictions_or_is_refused():
+    specification = create_specification("CountingModel")
+    model, slices = load_model(specification), create_slices(specification)
+    with pytest.raises(InvalidInputError, match=r"0\.counts changes in training"):
+        model.export_weights(train_slices(model, slices))
+    model = load_model(replace(specification, ensemble=replace(specification.ensemble, aggregation="mean_logit")))
+    weights, inputs = model.export_weights(train_slices(model, slices)), slices[0][0]
+    expected = inputs / (1 + weights["0.counts"]) @ weights["1.weight"][0] + weights["1.bias"]
+    assert weights["0.counts"].all() and model.compute_logits(weights, inputs) == pytest.approx(expected, abs=1e-5)

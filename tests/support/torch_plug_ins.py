@@ -32,12 +32,12 @@ class RunningMean(nn.Module):
     def __init__(self, width):
         super().__init__()
         self.register_buffer("mean", torch.zeros(width))
-        self.register_buffer("count", torch.tensor(0))
+        self.register_buffer("num_batches_tracked", torch.tensor(0))
 
     def forward(self, values):
         if self.training:
-            self.count += 1
-            self.mean = self.mean + (values.detach().mean(0) - self.mean) / self.count
+            self.num_batches_tracked += 1
+            self.mean = self.mean + (values.detach().mean(0) - self.mean) / self.num_batches_tracked
         return values - self.mean
 
 
@@ -55,3 +55,45 @@ class InPlaceFoldModel(DropoutModel):
 class WrongShapeModel(DropoutModel):
     def create_module(self):
         return nn.Sequential(nn.Linear(8, 2))
+
+
+class LargeInputCache(nn.Module):
+    """Changes only on a large input, as a cache of position embeddings does on a long one."""
+
+    def __init__(self):
+        super().__init__()
+        self.register_buffer("scale", torch.tensor(1.0), persistent=False)
+
+    def forward(self, values):
+        if values.max() > 100:
+            self.scale = self.scale / 2
+        return values * self.scale
+
+
+class CachingModel(DropoutModel):
+    def create_module(self):
+        return nn.Sequential(LargeInputCache(), nn.Linear(8, 1))
+
+
+class RenormalizingModel(DropoutModel):
+    def create_module(self):
+        return nn.Sequential(nn.EmbeddingBag(2, 8, max_norm=0.1).requires_grad_(False), nn.Linear(8, 1))
+
+    def prepare_inputs(self, batch):
+        return (batch.features > 0).long()
+
+
+class SignCounts(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.register_buffer("counts", torch.zeros(8, dtype=torch.int64))
+
+    def forward(self, values):
+        if self.training:
+            self.counts += (values > 0).sum(0)
+        return values / (1 + self.counts)
+
+
+class CountingModel(DropoutModel):
+    def create_module(self):
+        return nn.Sequential(SignCounts(), nn.Linear(8, 1))

@@ -1,6 +1,6 @@
 """The base class of a PyTorch plug-in."""
 
-import copy
+import functools
 import threading
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Mapping
@@ -16,6 +16,7 @@ from expunge.models.context import ModelContext
 from expunge.models.registry import describe_libraries
 from expunge.torch import states
 from expunge.torch.batches import Batch, create_batch
+from expunge.torch.copies import ModuleTemplate, copy_module
 from expunge.torch.runtime import describe_device, open_device, seed_generators
 
 _CPU = torch.device("cpu")
@@ -48,18 +49,15 @@ class TorchModel(ABC):
         self.output_count = len(specification.ensemble.label_names) or 1
         self._device = open_device(context.device)
         with seed_generators(specification.ensemble.seed, "module", 1):
-            # It keeps the initial values, and is only ever copied.
-            self._module = self.create_module().eval()
-        for parameter in self._module.parameters():
+            module = self.create_module().eval()
+        for parameter in module.parameters():
             parameter.data = parameter.data.clone()  # A mapped file has another alignment, and can change.
-        if not any(parameter.requires_grad for parameter in self._module.parameters()):
+        if not any(parameter.requires_grad for parameter in module.parameters()):
             raise InvalidInputError("create_module returned a module in which no parameter has requires_grad")
-        self._training_module = (
-            states.copy_module(self._module) if self._device == _CPU else copy.deepcopy(self._module).to(self._device)
-        ).train()
-        self._scoring_module = states.copy_module(self._module)
-        self._scoring_tensors = states.list_trained_tensors(self._scoring_module)
-        self._scoring_lock = threading.Lock()
+        self._template = self._training_template = ModuleTemplate(module)
+        if self._device != _CPU:
+            self._training_template = ModuleTemplate(copy_module(module).to(self._device))
+        self._is_averaged = specification.ensemble.get_aggregation() == "mean_weights"
         # A tokenizer of Hugging Face changes its own settings in each call.
         self._preparation_lock = threading.Lock()
 
@@ -96,71 +94,75 @@ class TorchModel(ABC):
 
     def create_state(self) -> State:
         state: State = {"step_count": np.zeros(1, np.int64)}
-        states.save_tensors(states.list_trained_tensors(self._module), state)
+        states.save_tensors(states.list_trained_tensors(self._template.module), state)
         return state
 
     def train_slice(self, state: State, inputs: Inputs, labels: Labels) -> None:
         seed, thread_count = self.specification.ensemble.seed, self.specification.model.thread_count
         # The step count determines the random numbers, so no generator's state is checkpointed.
         with seed_generators(seed, f"step {state['step_count'][0]}", thread_count):
-            module = self._training_module
-            tensors = states.list_trained_tensors(module)
-            states.load_weights(tensors, states.select_arrays(state, states.MODULE_PREFIX))
+            # With a new copy for each slice, nothing but `state` reaches the next slice, or another shard.
+            module = self._training_template.create_copy().train()
+            states.load_weights(states.list_trained_tensors(module), states.select_arrays(state, states.MODULE_PREFIX))
             optimizer = self.create_optimizer(module)
             states.load_optimizer(optimizer, state)
             learning_rates = [group["lr"] for group in optimizer.param_groups]
-            try:
-                for start in [*range(0, len(labels), self.batch_size)] * self.pass_count:
-                    factor = self.get_learning_rate_factor(int(state["step_count"][0]))
-                    for group, learning_rate in zip(optimizer.param_groups, learning_rates, strict=True):
-                        group["lr"] = factor * learning_rate
-                    end = start + self.batch_size
-                    batch = create_batch(select_inputs(inputs, start, end), labels[start:end], self._device)
-                    self._train_batch(optimizer, batch)
-                    state["step_count"] += 1
-                states.save_tensors(states.list_trained_tensors(module), state)
-                states.save_optimizer(optimizer, state)
-            finally:
-                module.zero_grad()
+            for start in [*range(0, len(labels), self.batch_size)] * self.pass_count:
+                factor = self.get_learning_rate_factor(int(state["step_count"][0]))
+                for group, learning_rate in zip(optimizer.param_groups, learning_rates, strict=True):
+                    group["lr"] = factor * learning_rate
+                end = start + self.batch_size
+                batch = create_batch(select_inputs(inputs, start, end), labels[start:end], self._device)
+                self._train_batch(module, optimizer, batch)
+                state["step_count"] += 1
+            self._training_template.check_frozen_parameters()
+            states.save_tensors(states.list_trained_tensors(module), state)
+            states.save_optimizer(optimizer, state)
 
     def export_weights(self, state: State) -> Weights:
-        """An integer buffer, such as a count of batches, has no mean, and keeps its initial value in predictions."""
-        arrays = states.select_arrays(state, states.MODULE_PREFIX)
-        return {name: array.copy() for name, array in arrays.items() if array.dtype.kind == "f"}
+        weights = {name: array.copy() for name, array in states.select_arrays(state, states.MODULE_PREFIX).items()}
+        for name in [name for name, array in weights.items() if self._is_averaged and array.dtype.kind != "f"]:
+            # Predictions use the initial value. A batch norm reads its count only in training.
+            is_constant = np.array_equal(weights.pop(name), self._template.module.get_buffer(name).numpy())
+            if not is_constant and not name.endswith("num_batches_tracked"):
+                raise InvalidInputError(
+                    f"the buffer {name} changes in training, so mean_weights needs it to be a float"
+                )
+        return weights
 
     def compute_logits(self, weights: Weights, inputs: Inputs) -> Array:
-        with self._scoring_lock:
-            states.load_weights(self._scoring_tensors, weights)
-            return self._score_inputs(self._scoring_module, inputs)
+        return self._score_inputs(self._template, weights, inputs)
 
     def fold_weights(self, weights: Weights) -> Callable[[Inputs], Array]:
         has_own_fold = type(self).fold_module is not TorchModel.fold_module
         torch.set_num_threads(1)
-        module = copy.deepcopy(self._module) if has_own_fold else states.copy_module(self._module)
+        module = copy_module(self._template.module) if has_own_fold else self._template.create_copy()
+        self._template.check_frozen_parameters()
         states.load_weights(states.list_trained_tensors(module), weights)
-        folded_module = self.fold_module(module).eval()
-        return lambda inputs: self._score_inputs(folded_module, inputs)
+        return functools.partial(self._score_inputs, ModuleTemplate(self.fold_module(module).eval()), {})
 
     def describe_environment(self) -> str:
         return ", ".join([describe_libraries({"torch", *self.libraries}), *describe_device(self._device)])
 
-    def _train_batch(self, optimizer: torch.optim.Optimizer, batch: Batch) -> None:
-        module = self._training_module
+    def _train_batch(self, module: torch.nn.Module, optimizer: torch.optim.Optimizer, batch: Batch) -> None:
         self.compute_loss(self._call_module(module, batch, self._device), batch).backward()
         if self.max_gradient_norm is not None:
             torch.nn.utils.clip_grad_norm_(module.parameters(), self.max_gradient_norm)
         optimizer.step()
         module.zero_grad()
 
-    def _score_inputs(self, module: torch.nn.Module, inputs: Inputs) -> Array:
+    def _score_inputs(self, template: ModuleTemplate, weights: Weights, inputs: Inputs) -> Array:
         """Each input has its own call, because kernels round differently for each shape of a batch (P3)."""
         row_count = count_inputs(inputs)
         logits = np.empty((row_count, self.output_count))
+
+        def score_input(module: torch.nn.Module, row: int) -> None:
+            batch = create_batch(select_inputs(inputs, row, row + 1), None, _CPU)
+            logits[row] = self._call_module(module, batch, _CPU)[0].double().numpy()
+
         torch.set_num_threads(1)
         with torch.no_grad():
-            for row in range(row_count):
-                batch = create_batch(select_inputs(inputs, row, row + 1), None, _CPU)
-                logits[row] = self._call_module(module, batch, _CPU)[0].double().numpy()
+            template.run_calls(weights, row_count, score_input)
         return logits.reshape(get_logit_shape(self.specification.ensemble, row_count))
 
     def _call_module(self, module: torch.nn.Module, batch: Batch, device: torch.device) -> torch.Tensor:

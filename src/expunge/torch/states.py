@@ -1,7 +1,5 @@
 """Moves what trains between a module with its optimizer, and the arrays that Expunge checkpoints."""
 
-import copy
-
 import numpy as np
 import torch
 
@@ -19,11 +17,6 @@ def list_trained_tensors(module: torch.nn.Module) -> dict[str, torch.Tensor]:
     persistent_names = module.state_dict().keys()
     parameters = {name: tensor for name, tensor in module.named_parameters() if tensor.requires_grad}
     return parameters | {name: tensor for name, tensor in module.named_buffers() if name in persistent_names}
-
-
-def copy_module(module: torch.nn.Module) -> torch.nn.Module:
-    """Return a copy that shares the frozen parameters."""
-    return copy.deepcopy(module, {id(tensor): tensor for tensor in module.parameters() if not tensor.requires_grad})
 
 
 def load_weights(tensors: dict[str, torch.Tensor], weights: Weights) -> None:
