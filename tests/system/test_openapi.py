@@ -90,6 +90,7 @@ def test_every_operation_answers_as_documented(cluster, document):
     for url in (description.gateway_urls[0], description.predictor_urls[0]):
         wait_until(lambda url=url: send_request(url, "GET", "/health/ready", None).status == 200)
     values = {"id": erasure.id, "index": 0, "version": version, "model": "expunge", "name": "status.js"}
+    values["digest"] = 64 * "0"  # This cluster has no base. `test_bases.py` backs one up.
     # Routes with `version` come first, because creating an ensemble publishes later versions. Deletions come last.
     operations = list_operations(document)
     operations.sort(key=lambda operation: ("{version}" not in operation[1], operation[0] == "DELETE"))
@@ -112,8 +113,11 @@ def test_every_operation_answers_as_documented(cluster, document):
                 assert refusal.status == 401, f"{method} {path}"
                 validate_body(document, item["responses"]["default"]["content"], refusal.body)
             reply, content = send_request(url, method, target, token, body), item["responses"]["200"]["content"]
-            assert reply.status == 200, f"{method} {path}: {reply.body}"
-            if "application/json" in content:
+            expected_status = 404 if "{digest}" in path else 200
+            assert reply.status == expected_status, f"{method} {path}: {reply.body}"
+            if expected_status != 200:
+                validate_body(document, item["responses"]["default"]["content"], reply.body)
+            elif "application/json" in content:
                 validate_body(document, content, reply.body)
             else:
                 assert {reply.headers["content-type"].partition(";")[0], "*/*"} & content.keys(), f"{method} {path}"
