@@ -12,7 +12,7 @@ from expunge.config import load_config
 from expunge.files.readers import read_records
 from expunge.models.arrow_inputs import get_inputs
 from expunge.models.base import pack_texts
-from expunge.models.conformance import check_model, train_slices
+from expunge.models.conformance import CHECKS, check_model, train_slices
 from expunge.models.ensemble import create_ensemble
 from expunge.models.registry import describe_environment, load_model
 from expunge.models.weights import decode_weights, encode_weights
@@ -50,4 +50,14 @@ def test_frozen_encoder_generalizes_to_unseen_words(tmp_path):
     encoder = sentence_transformers.SentenceTransformer(example["ENCODER_NAME"])
     vectors = example["encode_texts"](encoder, ["lottery jackpot reward", "dinner tomorrow evening"])
     scores = compute_scores(specification, get_inputs(table), vectors)
+    assert scores[0] > 0.5 > scores[1]
+
+
+def test_peft_model_fine_tunes_a_base_from_the_hub_and_gives_one_score_in_any_batch(monkeypatch):
+    pytest.importorskip("peft")
+    monkeypatch.syspath_prepend(EXAMPLES_DIRECTORY / "peft_model")
+    specification = load_config(EXAMPLES_DIRECTORY / "peft_model/expunge.toml").get_specification()
+    for name in ("separate_process", "predictions"):  # All checks take 50 s.
+        CHECKS[name](specification)
+    scores = compute_scores(specification, pack_texts(TEXTS), pack_texts(["lottery reward", "dinner tomorrow"]))
     assert scores[0] > 0.5 > scores[1]
