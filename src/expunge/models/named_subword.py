@@ -31,16 +31,19 @@ from expunge.models.subword import compute_weight_scale
 from expunge.models.subword_fusion import SERVED_WEIGHT_SCALE, merge_count_weighted_sums
 from expunge.models.subword_options import SubwordOptions, check_text_input
 
+_CACHE_LINE_BYTES = 64
 _NO_FEATURES = np.zeros((0, 0), np.float32), np.zeros(0, np.bool_)
 
 
 class NamedSubwordOptions(SubwordOptions, frozen=True):
-    # Each label has `2^index_bits` weights. Each bit less halves the size of checkpoints, models and sums.
+    # Each label has `2^index_bits` weights. 16 halves the cost of a wave with eight labels. It is not the default
+    # because it loses 3.5% of the average precision at 4 million records (journal/decisions/subword-label-lanes.md).
+    # Set it for some ten thousand records, or where the cost of a wave matters more.
     index_bits: Annotated[int, Meta(ge=12, le=INDEX_BITS)] = INDEX_BITS
 
 
 class NamedSubwordModel:
-    """Exports what SubwordModel does for each label, with `totals` (see `subword_labels`) as its record counts."""
+    """Exports what SubwordModel does, in one row for each label, with `totals` as its record counts."""
 
     version = "2"
     supports_label_names = True
@@ -59,7 +62,7 @@ class NamedSubwordModel:
 
     def create_state(self) -> State:
         return {
-            "rows": np.zeros((self.weight_count, self.label_count), np.int32),
+            "rows": _allocate_rows((self.weight_count, self.label_count), np.int32),
             "bias": np.zeros((self.label_count, 2)),
             "totals": np.zeros((self.label_count, TOTAL_COUNT), np.int64),
         }
@@ -78,12 +81,24 @@ class NamedSubwordModel:
     def export_weights(self, state: State) -> Weights:
         codes = np.empty((self.weight_count, self.label_count), np.uint8)
         feature_codes.encode_rows(state["rows"].ravel(), codes.ravel())
-        return {"codes": codes, "bias": state["bias"][:, 0].copy(), "totals": state["totals"].copy()}
+        return {"codes": codes.T.copy(), "bias": state["bias"][:, 0].copy(), "totals": state["totals"].copy()}
 
     def compute_logits(self, weights: Weights, inputs: Inputs) -> Array:
-        decoded_weights = np.empty((self.weight_count, self.label_count), np.int16)
-        subword_labels.decode_codes(weights["codes"].reshape(decoded_weights.size), decoded_weights.ravel())
-        return _evaluate_inputs(decoded_weights, self._weight_scale, weights["bias"], False, inputs)
+        codes = weights["codes"].reshape(self.label_count, self.weight_count)
+        return _evaluate_inputs(_interleave_weights(codes), self._weight_scale, weights["bias"], False, inputs)
+
+
+def _allocate_rows(shape: tuple[int, int], dtype: type) -> Array:
+    """Return zeros at the start of a cache line, so that a row of 2, 4, 8 or 16 labels lies in one line."""
+    size = math.prod(shape) * np.dtype(dtype).itemsize
+    memory = np.zeros(size + _CACHE_LINE_BYTES, np.uint8)
+    return memory[-memory.ctypes.data % _CACHE_LINE_BYTES :][:size].view(dtype).reshape(shape)
+
+
+def _interleave_weights(weights_by_label: Array) -> Array:
+    weights = _allocate_rows((weights_by_label.shape[1], len(weights_by_label)), np.int16)
+    subword_labels.interleave_weights(weights_by_label, weights)
+    return weights
 
 
 def _list_input_arrays(inputs: Inputs) -> tuple[Array, Array, Array, Array, Array]:
@@ -103,11 +118,11 @@ class NamedSubwordFusion:
 
     def __init__(self, specification: TrainingSpecification) -> None:
         model = NamedSubwordModel(specification)
-        self._shape = model.weight_count, model.label_count
+        self._shape = model.label_count, model.weight_count
         self._shard_count = specification.ensemble.shard_count
 
     def create_accumulators(self) -> Accumulators:
-        accumulators: Accumulators = {"totals": np.zeros(self._shape[1] * TOTAL_COUNT, np.int64)}
+        accumulators: Accumulators = {"totals": np.zeros(self._shape[0] * TOTAL_COUNT, np.int64)}
         return accumulators | {name: np.zeros(math.prod(self._shape), np.int32) for name in ("weights", "counts")}
 
     def add_terms(self, accumulators: Accumulators, weights: Weights, sign: int) -> None:
@@ -118,12 +133,12 @@ class NamedSubwordFusion:
 
     def merge_accumulators(self, accumulators: Accumulators, voter_count: int) -> ScoreFunction:
         """A label that no record states has the score 0, so that it flags nothing."""
-        weights, bias = np.zeros(self._shape, np.int16), np.full(self._shape[1], -MAX_LOGIT)
+        weights, bias = np.zeros(self._shape, np.int16), np.full(self._shape[0], -MAX_LOGIT)
         for index, totals in enumerate(accumulators["totals"].reshape(-1, TOTAL_COUNT).tolist()):
             if totals[COUNT_UNITS]:
-                sums = [accumulators[name].reshape(self._shape)[:, index].copy() for name in ("weights", "counts")]
+                sums = [accumulators[name].reshape(self._shape)[index] for name in ("weights", "counts")]
                 record_counts = [math.ceil(units / WEIGHT_UNITS) for units in totals[:2]]
-                weights[:, index], bias[index] = merge_count_weighted_sums(
+                weights[index], bias[index] = merge_count_weighted_sums(
                     sums[0], sums[1], record_counts, totals[COUNT_UNITS], voter_count, self._shard_count
                 )
-        return partial(_evaluate_inputs, weights, SERVED_WEIGHT_SCALE, bias, True)
+        return partial(_evaluate_inputs, _interleave_weights(weights), SERVED_WEIGHT_SCALE, bias, True)

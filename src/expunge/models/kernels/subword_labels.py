@@ -45,6 +45,8 @@ _MAX_INCREMENT = 2**16 - 2
 # A value's sign, exponent and first fraction bit select its feature, so each covers half of a power of two.
 _IGNORED_FRACTION_BITS = 22
 _HASH_MULTIPLIER = 0x9E3779B97F4A7C15
+# It divides the number of rows, and that many rows stay in the L1 cache.
+_TRANSPOSED_ROW_COUNT = 256
 _FEATURE_ARGUMENTS = (declare_input(np.float32, 2), declare_input(np.bool_))
 
 
@@ -352,7 +354,12 @@ def evaluate_texts(
     return results
 
 
-@compile_kernel((declare_input(np.uint8), declare_output(np.int16)))
-def decode_codes(codes: Array, weights: Array) -> None:
-    for index in range(len(weights)):
-        weights[index] = CODE_WEIGHTS[codes[index]]
+@compile_kernel(*[(declare_input(dtype, 2), declare_output(np.int16, 2)) for dtype in (np.uint8, np.int16)])
+def interleave_weights(weights_by_label: Array, weights: Array) -> None:
+    """Write the transpose of `weights_by_label`, which holds codes or integers, as `evaluate_texts` takes it."""
+    for start in range(0, len(weights), _TRANSPOSED_ROW_COUNT):
+        for label_index in range(np.uint64(weights.shape[1])):
+            for offset in range(_TRANSPOSED_ROW_COUNT):
+                value = weights_by_label[label_index, np.uint64(start + offset)]
+                is_code = get_item_size(weights_by_label) == 1
+                weights[np.uint64(start + offset), label_index] = CODE_WEIGHTS[np.uint8(value)] if is_code else value

@@ -9,7 +9,6 @@ import functools
 from collections.abc import Sequence
 from typing import Any, NamedTuple
 
-from expunge.config import Config
 from expunge.control.quorum.lease import Lease
 from expunge.errors import ExpungeError, NotFoundError, OverloadedError, UnavailableError
 from expunge.services.clock import read_lease_clock
@@ -33,7 +32,6 @@ class WaitLimits(NamedTuple):
 class PredictionBatcher:
     def __init__(
         self,
-        config: Config,
         lease: Lease,
         loader: VersionLoader,
         rounds: RoundRunner,

@@ -123,7 +123,7 @@ class Predictor:
         self._metrics = PredictorMetrics(
             Path(settings.node_directory), settings.process_index, config.serving.processes_per_node
         )
-        self._batcher = PredictionBatcher(config, lease, loader, rounds, self._metrics, wait_limits, self._tasks)
+        self._batcher = PredictionBatcher(lease, loader, rounds, self._metrics, wait_limits, self._tasks)
         self._authorizer = DigestAuthorizer(token_digests or Authorizer(settings.secrets).compute_token_digests())
         routes = Routes(self._authorizer, self._batcher, self, config.ensemble.feature_count)
         self._http = HttpServer(routes.route_request, http_limits, self._metrics)
