@@ -1,0 +1,203 @@
+"""Runs the deployment of the manual on loopback, injects one fault at a time, and records what its clients see."""
+
+import asyncio
+import contextlib
+import random
+import signal
+import sqlite3
+import time
+import tomllib
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+import psutil
+
+from expunge import AsyncClient
+from expunge.formats import LedgerEntry
+from expunge.storage.ledger.client import ENTRY_PREFIX
+from faults.cluster import get_process_label, signal_processes
+from faults.disk_search import DiskSearcher, decode_file
+from faults.history import RECOVERY_TIMEOUT_SECONDS
+from faults.replay.clients import FIRST_MAX_AGE_DAYS, SECOND_MAX_AGE_DAYS, Clients
+from faults.replay.events import EventLog
+from tests.support.garage import Garage, run_garage
+from tests.support.machines import MachineCluster
+
+
+@dataclass(frozen=True)
+class Options:
+    seed: int = 0
+    fault_count: int = 12
+    node_count: int = 3
+    s3: bool = False
+    """Keep the objects and the ledger archive in Garage, which must be on PATH."""
+    ensembles: tuple[Path, ...] = ()
+    """Files for `expunge ensemble create`. Each is built under load, and the ensembles are promoted in turn."""
+    targets: tuple[str, ...] = ()
+    """The roles to kill or freeze, or `node`, or `cluster`. By default, every role that a node runs, and those two."""
+    initial_record_count: int = 3000
+    records_per_second: float = 100
+    erasures_per_second: float = 5
+
+
+class Recording:
+    def __init__(self, directory: Path, options: Options, cluster: MachineCluster, garage: Garage | None) -> None:
+        self._options, self._cluster, self._garage = options, cluster, garage
+        self._log, self._random = EventLog(directory), random.Random(f"faults-{options.seed}")
+        self._tables = {path.stem: tomllib.loads(path.read_text()) for path in options.ensembles}
+        label_names = {
+            name for item in self._tables.values() for name in item.get("ensemble", {}).get("label_names", [])
+        }
+        self._clients = Clients(cluster, self._log, options.seed, sorted(label_names))
+        self._searchers = {name: DiskSearcher(name, cluster.get_data_directory(name)) for name in cluster.nodes}
+        urls = [cluster.get_url(name) for name in cluster.nodes]
+        self._client = AsyncClient(urls, cluster.secrets.token, ca_file=cluster.ca_file, timeout_seconds=120)
+
+    async def record_history(self) -> None:
+        clients, options = self._clients, self._options
+        async with clients.session, self._client as client:
+            for name, tables in self._tables.items():
+                await client.create_ensemble(name, tables)
+            await clients.ingest_records(options.initial_record_count)
+            for name in ("default", *self._tables):
+                await client.wait_until_built(name, 2 * RECOVERY_TIMEOUT_SECONDS)
+                await client.wait_until_settled(2 * RECOVERY_TIMEOUT_SECONDS, ensemble=name)
+                specification = msgspec.to_builtins(await client.get_specification(ensemble=name))
+                self._log.add_event("ensemble", name=name, specification=specification)
+                clients.ensemble_names.append(name)
+            await self._wait_until_ready()
+            async with asyncio.TaskGroup() as tasks:
+                for coroutine in (
+                    clients.run_ingest(options.records_per_second),
+                    clients.run_erasures(options.erasures_per_second),
+                    clients.run_exports(),
+                    clients.run_sdk_predictions(),
+                    clients.run_version_lookups(),
+                    *map(clients.run_predictions, self._cluster.nodes),
+                    self._run_searches(),
+                ):
+                    tasks.create_task(coroutine)
+                await self._inject_faults()
+                clients.is_running = False
+            await self._record_final_state()
+
+    async def _inject_faults(self) -> None:
+        for index in range(self._options.fault_count):
+            await asyncio.sleep(self._random.uniform(1, 4))
+            if index == self._options.fault_count // 2:
+                await self._lower_retention()
+            if self._tables and index % 3 == 2:
+                await self._client.promote_ensemble(self._random.choice(self._clients.ensemble_names))
+            leader = (await self._client.get_status()).leader_node
+            name = leader if self._random.random() < 0.5 else self._random.choice(list(self._cluster.nodes))
+            roles = self._list_roles(name)
+            target = self._random.choice(self._options.targets or [*sorted(roles), "node", "node", "node", "cluster"])
+            action, seconds = self._random.choice(["kill", "freeze"]), self._random.choice([0.7, 2, 7, 12])
+            names = list(self._cluster.nodes) if target == "cluster" else [name]
+            async with self._record_fault(f"{action} {target}", names, leader):
+                if action == "kill" and target not in roles:
+                    await asyncio.to_thread(self._cluster.kill_nodes, *names)
+                    await asyncio.sleep(seconds)
+                    await asyncio.to_thread(self._cluster.start_nodes, *names)
+                    continue
+                processes = roles.get(target) or [item for name in names for item in self._list_processes(name)]
+                signal_processes(processes, signal.SIGKILL if action == "kill" else signal.SIGSTOP)
+                await asyncio.sleep(seconds)
+                signal_processes(processes, signal.SIGCONT)
+
+    async def _lower_retention(self) -> None:
+        for name in self._cluster.nodes:
+            path = self._cluster.directory / name / "etc" / "expunge.toml"
+            path.write_text(path.read_text().replace(f"days = {FIRST_MAX_AGE_DAYS}", f"days = {SECOND_MAX_AGE_DAYS}"))
+            async with self._record_fault("restart node", [name], None):
+                await asyncio.to_thread(self._cluster.stop_node, name)
+                await asyncio.to_thread(self._cluster.start_nodes, name)
+        start = time.monotonic()
+        await self._client.confirm_retention(SECOND_MAX_AGE_DAYS)
+        self._log.add_event("retention", start=start)
+
+    @contextlib.asynccontextmanager
+    async def _record_fault(self, fault: str, names: list[str], leader: str | None):
+        start = time.monotonic()
+        yield
+        await self._wait_until_ready()
+        self._log.add_event("fault", start=start, fault=fault, nodes=names, leader=leader)
+        print(f"{fault} {','.join(names)}, {leader=}: {time.monotonic() - start:.0f} s", flush=True)
+
+    def _list_processes(self, name: str) -> list[psutil.Process]:
+        supervisor = psutil.Process(self._cluster.supervisors[name].pid)
+        return [supervisor, *supervisor.children(recursive=True)]
+
+    def _list_roles(self, name: str) -> dict[str, list[psutil.Process]]:
+        roles: dict[str, list[psutil.Process]] = {}
+        for process in self._list_processes(name)[1:]:
+            with contextlib.suppress(psutil.Error, IndexError):
+                if (label := get_process_label(process)) == "etcd" or label.startswith(f"{name}/"):
+                    roles.setdefault(label.removeprefix(f"{name}/").rstrip("-0123456789"), []).append(process)
+        return roles
+
+    async def _wait_until_ready(self) -> None:
+        async with asyncio.timeout(RECOVERY_TIMEOUT_SECONDS):
+            for name in self._cluster.nodes:
+                for role in ("gateway", "predictor"):
+                    while (await self._clients.send_request("/health/ready", None, name, role))["status"] != 200:
+                        await asyncio.sleep(0.2)
+            while (await self._client.get_status()).unreachable_services:
+                await asyncio.sleep(0.2)
+
+    async def _run_searches(self) -> None:
+        while self._clients.is_running:
+            await asyncio.gather(asyncio.sleep(2), self._search_storage())
+
+    async def _search_storage(self, is_final: bool = False) -> None:
+        def find_tokens() -> dict[str, str]:
+            tokens = {}
+            for name, searcher in self._searchers.items():
+                search = searcher.search_files(self._cluster.get_data_directory(name))
+                tokens |= {token: f"{name}/{path}" for token, path in search.tokens.items()}
+            with contextlib.suppress(FileNotFoundError):  # An object was swept after the listing.
+                for key, data in self._garage.read_objects().items() if self._garage else ():
+                    tokens |= dict.fromkeys(decode_file(data).tokens, key)
+            return tokens
+
+        start, purged_tokens = time.monotonic(), set(self._clients.purged_tokens)
+        tokens = await asyncio.to_thread(find_tokens)
+        hits = {token: tokens[token] for token in purged_tokens & tokens.keys()}
+        self._log.add_event("search", start=start, hits=hits, tokens=tokens if is_final else None)
+
+    async def _record_final_state(self) -> None:
+        async with asyncio.timeout(3 * RECOVERY_TIMEOUT_SECONDS):
+            await asyncio.gather(*self._clients.erasure_tasks)
+            while (await self._client.get_status()).retention.pending_shards:
+                await asyncio.sleep(1)
+            for name in self._clients.ensemble_names:
+                status = await self._client.wait_until_settled(ensemble=name)
+                self._log.add_event("final", ensemble=name, digests=[shard.model_digest for shard in status.shards])
+        await self._search_storage(is_final=True)
+        # No route tells an erasure's sequence.
+        path = next(self._cluster.get_data_directory(status.leader_node).glob("*/ledger/ledger.sqlite"))
+        await asyncio.to_thread(self._cluster.stop_node, status.leader_node)
+        with contextlib.closing(sqlite3.connect(path)) as connection:
+            rows = connection.execute("SELECT value FROM items WHERE key LIKE ?", (f"{ENTRY_PREFIX}%",)).fetchall()
+        entries = [msgspec.msgpack.decode(value, type=LedgerEntry) for (value,) in rows]
+        for entry in {item.sequence: item for item in sorted(entries, key=lambda item: item.commit_number)}.values():
+            erasure_ids = [erasure.id for erasure in entry.erasures]
+            self._log.add_event("entry", sequence=entry.sequence, ids=erasure_ids, cutoff_day=entry.cutoff_day)
+
+
+def record_history(directory: Path, options: Options) -> None:
+    async def run_recording() -> None:
+        await Recording(directory, options, cluster, garage).record_history()
+
+    (directory / "cluster" / "archive").mkdir(parents=True)
+    with contextlib.ExitStack() as stack:
+        garage = stack.enter_context(run_garage(directory / "garage")) if options.s3 else None
+        tables = f"[retention]\nmax_age_days = {FIRST_MAX_AGE_DAYS}\n"
+        if garage:
+            keys = garage.format_config().partition("[cluster.s3]\n")[2]
+            tables += f"[cluster.s3]\n{keys}[cluster.ledger_archive]\n{keys}"
+        cluster_keys, names = 'object_store = "s3"' if garage else "", "abcdefg"[: options.node_count]
+        cluster = stack.enter_context(MachineCluster(directory / "cluster", cluster_keys, tables, node_names=names))
+        cluster.start_nodes()
+        asyncio.run(run_recording())
