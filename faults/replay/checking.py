@@ -13,6 +13,7 @@ import numpy as np
 import pyarrow as pa
 
 from expunge.config import TrainingSpecification
+from expunge.data.records.extra_fields import merge_record_fields
 from expunge.data.records.json_records import decode_json_records
 from expunge.data.records.placement import compute_shard_indexes
 from expunge.formats import ERASURE_STATES
@@ -36,6 +37,10 @@ _FIXED_FIELDS = (
 
 def select_successes(events: list[Event]) -> list[Event]:
     return [event for event in events if event["status"] in (200, 202)]
+
+
+def get_day(record: Event) -> int:
+    return (datetime.fromisoformat(record["created_at"]) - datetime(1970, 1, 1, tzinfo=UTC)).days
 
 
 def get_scores(reply: Event) -> list:
@@ -65,9 +70,18 @@ class Checker:
         self.sent, self._stored = (
             np.array([events["ingest"][index][key] for index in self.ingest_indexes]) for key in ("start", "end")
         )
-        dates = (datetime.fromisoformat(record["created_at"]) for record in self.records)
-        self.days = np.array([(date - datetime(1970, 1, 1, tzinfo=UTC)).days for date in dates])
+        self.days = np.array([get_day(record) for record in self.records])
         self.cutoff_days = sorted({entry["cutoff_day"] for entry in events["entry"]} - {0})
+        # Ingest applies a new cutoff at once, also to the records of a shard that still has the old one.
+        self.is_stored = np.ones(len(self.records), np.bool_)
+        for index, event in enumerate(events["ingest"]):
+            days = np.array([get_day(record) for record in event["records"]])
+            has_last_cutoff = event["start"] > events["retention"][0]["end"] or (
+                event["end"] > events["retention"][0]["start"]
+                and event["reply"].get("expired", 0) > (days < self.cutoff_days[0]).sum()
+            )
+            if has_last_cutoff:
+                self.is_stored &= (self.ingest_indexes != index) | (self.days >= self.cutoff_days[-1])
         self._rows: dict[tuple[str, str | None], list[int]] = defaultdict(list)
         for row, record in enumerate(self.records):
             self._rows[record["user_id"], None].append(row)
@@ -94,10 +108,15 @@ class Checker:
         self._check_predictions()
         self._check_records()
         acknowledgments = self._check_erasures()
-        for event in self.events["ensemble"]:
-            ensemble = _EnsembleCheck(
-                self, event["name"], msgspec.convert(event["specification"], TrainingSpecification)
-            )
+        specifications = {
+            event["name"]: msgspec.convert(event["specification"], TrainingSpecification)
+            for event in self.events["ensemble"]
+        }
+        layouts = [specification.ensemble for specification in specifications.values()]
+        body = json.dumps({"records": self.records}).encode()
+        table = decode_json_records(body, merge_record_fields(layouts[0], layouts))
+        for name, specification in specifications.items():
+            ensemble = _EnsembleCheck(self, name, specification, table)
             ensemble.check_enforcement(acknowledgments)
             ensemble.check_models()
 
@@ -193,9 +212,9 @@ class Checker:
 
 
 class _EnsembleCheck:
-    def __init__(self, checker: Checker, name: str, specification: TrainingSpecification) -> None:
+    def __init__(self, checker: Checker, name: str, specification: TrainingSpecification, table: pa.Table) -> None:
         self._checker, self._name, self._specification = checker, name, specification
-        self._table = decode_json_records(json.dumps({"records": checker.records}).encode(), specification.ensemble)
+        self._table = table
         self._shard_indexes = compute_shard_indexes(self._table["user_id"].combine_chunks(), specification.ensemble)
         self.predictions: dict[int, list[Event]] = defaultdict(list)
         for event in checker.predictions:
@@ -223,7 +242,7 @@ class _EnsembleCheck:
     def _train_shard(self, shard_index: int, sequence: float, ingest_index: int, cutoff_day: int) -> Weights | None:
         checker = self._checker
         mask = (self._shard_indexes == shard_index) & (checker.erased_sequences > sequence)
-        mask &= (checker.ingest_indexes <= ingest_index) & (checker.days >= cutoff_day)
+        mask &= (checker.ingest_indexes <= ingest_index) & (checker.days >= cutoff_day) & checker.is_stored
         checker.counts["training run"] += 1
         return train_records(self._table.filter(pa.array(mask)), self._specification).get(shard_index)
 
