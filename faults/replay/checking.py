@@ -86,6 +86,8 @@ class Checker:
         for row, record in enumerate(self.records):
             self._rows[record["user_id"], None].append(row)
             self._rows[record["user_id"], record["record_id"]].append(row)
+        # A correction that has expired still supersedes lower revisions.
+        self.superseding_indexes = self._compute_superseded_times(self.ingest_indexes)
         self.sequences = {key: entry["sequence"] for entry in events["entry"] for key in entry["ids"]}
         self._requested, self._queued, self.erased_sequences = (np.full(len(self.records), math.inf) for _ in range(3))
         for event in select_successes(events["erasure"]):
@@ -243,6 +245,7 @@ class _EnsembleCheck:
         checker = self._checker
         mask = (self._shard_indexes == shard_index) & (checker.erased_sequences > sequence)
         mask &= (checker.ingest_indexes <= ingest_index) & (checker.days >= cutoff_day) & checker.is_stored
+        mask &= checker.superseding_indexes > ingest_index
         checker.counts["training run"] += 1
         return train_records(self._table.filter(pa.array(mask)), self._specification).get(shard_index)
 
