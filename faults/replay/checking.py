@@ -12,10 +12,12 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
+from expunge.api import MAX_INGEST_RECORDS
 from expunge.config import TrainingSpecification
 from expunge.data.records.extra_fields import merge_record_fields
 from expunge.data.records.json_records import decode_json_records
 from expunge.data.records.placement import compute_shard_indexes
+from expunge.data.records.schema import concatenate_records
 from expunge.formats import ERASURE_STATES
 from expunge.models.base import Weights, pack_texts
 from expunge.models.ensemble import create_ensemble
@@ -115,8 +117,9 @@ class Checker:
             for event in self.events["ensemble"]
         }
         layouts = [specification.ensemble for specification in specifications.values()]
-        body = json.dumps({"records": self.records}).encode()
-        table = decode_json_records(body, merge_record_fields(layouts[0], layouts))
+        fields, starts = merge_record_fields(layouts[0], layouts), range(0, len(self.records), MAX_INGEST_RECORDS)
+        bodies = (json.dumps({"records": self.records[start : start + MAX_INGEST_RECORDS]}) for start in starts)
+        table = concatenate_records([decode_json_records(body.encode(), fields) for body in bodies])
         for name, specification in specifications.items():
             ensemble = _EnsembleCheck(self, name, specification, table)
             ensemble.check_enforcement(acknowledgments)
