@@ -17,6 +17,7 @@ from expunge.control.quorum.changes import MIN_MEMBER_COUNT
 from expunge.errors import ExpungeError
 from expunge.services.store.options import StoreOptions
 from expunge.storage.ledger.protocol import MAX_PAGE_ITEMS
+from faults.agent_faults import AGENT_KINDS
 from faults.backends import Backend
 from faults.checks.facts import CLOCK_TOLERANCE_SECONDS
 from faults.cluster import Cluster, Node, read_prefix_name
@@ -52,6 +53,7 @@ KIND_GROUPS = {
     | DAMAGE_FAULT_KINDS
     | ARCHIVE_KINDS,
     "slow": SLOW_KINDS,
+    "agent": AGENT_KINDS,
     "directed": DIRECTED_KINDS,
     "recovery": RECOVERY_KINDS,
 }
