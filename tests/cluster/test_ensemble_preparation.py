@@ -7,7 +7,7 @@ import pytest
 
 from expunge.cluster.deployment import resolve_local_deployment
 from expunge.cluster.ensemble_preparation import complete_specification
-from expunge.config import Config
+from expunge.config import Config, EnsembleConfig, TrainingSpecification
 from expunge.errors import InvalidInputError
 
 SUBWORD_1 = 'ensemble.aggregation = "count_weighted"\nmodel.name = "subword"\n'
@@ -69,3 +69,12 @@ def test_new_cluster_refuses_an_option_that_json_would_change(tmp_path):
     (tmp_path / "expunge.toml").write_text(PLUG_IN + "model.options.limit = inf\n")
     with pytest.raises(InvalidInputError, match=r"model\.options\.limit = inf"):
         resolve_local_deployment(tmp_path / "data", tmp_path / "expunge.toml")
+
+
+@pytest.mark.parametrize(
+    ("names", "expected"), [(["scam", "spam"], ("spam", 3)), (["scam"], (None, 3)), ([], (None, 0))]
+)
+def test_label_keys_are_inherited_while_they_apply(names, expected):
+    source = EnsembleConfig(label_names=("spam",), default_label_name="spam", extra_feature_count=3)
+    ensemble = complete_specification({"ensemble": {"label_names": names}}, TrainingSpecification(source)).ensemble
+    assert (ensemble.default_label_name, ensemble.extra_feature_count) == expected

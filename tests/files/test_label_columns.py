@@ -12,7 +12,7 @@ from expunge.config import EnsembleConfig
 from expunge.data.records.arrow_records import decode_arrow_records, encode_arrow_records
 from expunge.data.records.extra_fields import add_extra_columns
 from expunge.data.records.json_records import decode_json_records
-from expunge.data.records.schema import UndeclaredFieldError, concatenate_records
+from expunge.data.records.schema import UndeclaredFieldError, concatenate_records, validate_records
 from expunge.errors import InvalidInputError
 from expunge.files.readers import RecordMapping, read_records
 from expunge.files.readers.inputs import read_inputs
@@ -121,6 +121,14 @@ def test_export_of_a_user_reads_back(tmp_path, suffix):
 def test_invalid_field_names_its_record(fields, message):
     with pytest.raises(InvalidInputError, match=f"record 1, {message}"):
         decode_json(RECORDS[0], {"user_id": "u2", "text": "a"} | fields)
+
+
+def test_maps_are_read_from_a_slice_and_cannot_hide_names():
+    maps = pa.array([[('spam":1,"scam', 1)], None, [("scam", 1)]], MAP_TYPE)
+    table = MAP_TABLE.set_column(2, "labels", maps)
+    assert validate_records(table[1:], ENSEMBLE)["labels"].to_pylist() == [None, '{"scam":1}']
+    with pytest.raises(InvalidInputError, match="record 0, field labels: has a name that is not"):
+        validate_records(table, ENSEMBLE)
 
 
 def test_repeated_name_is_refused(tmp_path):

@@ -1,5 +1,6 @@
 """Records with extra fields in the jobs of one shard."""
 
+import itertools
 import random
 
 import numpy as np
@@ -8,7 +9,10 @@ import pytest
 from msgspec.structs import replace
 
 from expunge.config import EnsembleConfig, ModelConfig, TrainingSpecification
-from expunge.data.records.schema import concatenate_records, validate_records
+from expunge.data.objects.batches import decode_listed_ranges, encode_batch, verify_batch
+from expunge.data.records.placement import compute_record_hashes
+from expunge.data.records.schema import concatenate_records, select_record_columns, validate_records
+from expunge.data.tombstones.index import TombstoneIndex
 from expunge.models.registry import load_model
 from expunge.models.weights import compute_weights_digest
 from expunge.training.audit import train_records
@@ -73,6 +77,33 @@ def test_jobs_keep_every_field_and_match_a_fresh_run(specification):
 
 def list_rows(table):
     return sorted(table.to_pylist(), key=lambda row: row["record_id"])
+
+
+def test_batch_is_verified_and_read_without_its_reference():
+    """A restore from the disks does this, and may send the records to an ensemble that reads other fields."""
+    table, layouts, key = create_table(create_records(0, 50, True)), {0: ONE_SHARD.ensemble, 1: ENSEMBLE}, bytes(32)
+    batch = encode_batch(table, layouts, key, TombstoneIndex(key), 0)
+    assert verify_batch(batch.data, "batch", layouts, 1).index_size == batch.index_size
+    for part in batch.shard_ranges.values():
+        ranges = [batch.data[part.offset : part.offset + part.size]]
+        (records,) = decode_listed_ranges(batch.data[: batch.index_size], ranges, ONE_SHARD.ensemble)
+        assert list_rows(select_record_columns(pa.table(records), ONE_SHARD.ensemble)) == list_rows(table)
+
+
+@pytest.mark.parametrize("ensemble", [ONE_SHARD.ensemble, ENSEMBLE])
+def test_records_that_differ_in_any_extra_field_stay_distinct(ensemble):
+    fields = itertools.product(
+        [None, 0, 1], [{}, {"spam": 0}, {"spam": 1}, {"abuse": 0}, {"abuse": 1}], [None, 2], [None, [0, 0], [0, 1]]
+    )
+    names = ("label", "labels", "weight", "features")
+    table = create_table({"user_id": "u", "text": "a"} | dict(zip(names, item, strict=True)) for item in fields)
+    hashes = compute_record_hashes(table, ensemble)
+    assert len(np.unique(hashes, axis=0)) == len(table)
+    # A hash depends neither on the other rows, nor on whether the table has a column of nulls.
+    for row in range(len(table)):
+        assert np.array_equal(
+            compute_record_hashes(select_record_columns(table[row : row + 1], ensemble), ensemble), hashes[[row]]
+        )
 
 
 def test_fields_that_an_ensemble_does_not_read_change_no_weight():

@@ -11,9 +11,10 @@ from collections.abc import Iterable, Mapping, Sequence
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from expunge.config import LABEL_NAME_PATTERN, MAX_LABEL_COUNT, EnsembleConfig
-from expunge.data.kernels.columns import get_contiguous_array
+from expunge.data.kernels.columns import get_contiguous_array, is_string_column
 from expunge.errors import InvalidInputError
 
 UNKNOWN_LABEL = -1
@@ -52,10 +53,24 @@ def parse_labels(text: str) -> Sequence[tuple[str, object]]:
     return members
 
 
-def format_map_entries(entries: Sequence[tuple[object, object]] | None) -> str | None:
-    """Return one value of an Arrow map as a JSON object, repeated names included."""
-    members = (f"{json.dumps(str(name))}:{json.dumps(value, default=str)}" for name, value in entries or ())
-    return None if entries is None else f"{{{','.join(members)}}}"
+def format_label_maps(maps: pa.Array) -> pa.Array:
+    """Return each Arrow map as a JSON object, repeated names included. No entry becomes a Python object."""
+    offsets = np.asarray(maps.offsets, np.int64)
+    keys, items = (column[offsets[0] : offsets[-1]] for column in (maps.keys, maps.items))
+    if not (is_string_column(keys) and (pa.types.is_primitive(items.type) or items.type == pa.null())):
+        raise InvalidInputError(f"field labels: {LABELS_REASON}, but the column type is {maps.type}")
+    keys, quote = keys.cast(pa.large_string()), _create_text('"')
+    # A name with a quote could pass for several. An empty one is refused like any invalid name.
+    keys = pc.if_else(pc.match_substring_regex(keys, r'["\\]'), _create_text(""), keys)
+    values = items.cast(pa.large_string()).fill_null("null")
+    members = pc.binary_join_element_wise(quote, keys, _create_text('":'), values, _create_text(""))
+    lists = pa.LargeListArray.from_arrays(offsets - offsets[0], members, mask=maps.is_null())
+    texts = pc.binary_join(lists, _create_text(","))
+    return pc.binary_join_element_wise(_create_text("{"), texts, _create_text("}"), _create_text(""))
+
+
+def _create_text(text: str) -> pa.Scalar:
+    return pa.scalar(text, pa.large_string())
 
 
 def join_label_columns(columns: Mapping[str, pa.Array]) -> pa.Array:

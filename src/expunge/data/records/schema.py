@@ -38,7 +38,7 @@ from expunge.data.records.id_columns import (
     match_null_words,
     normalize_id_column,
 )
-from expunge.data.records.named_labels import encode_labels, format_map_entries, join_label_columns, parse_labels
+from expunge.data.records.named_labels import encode_labels, format_label_maps, join_label_columns, parse_labels
 from expunge.data.records.rounded_ids import ROUNDED_COLUMN_REASON
 from expunge.errors import InvalidInputError
 
@@ -373,7 +373,7 @@ class _Converter:
             labels = {name: self._convert_binary_values(column, f"labels.{name:.63}") for name, column in columns}
             array = join_label_columns(labels) if labels else pa.nulls(len(array), pa.large_string())
         elif pa.types.is_map(array.type):
-            array = pa.array(map(format_map_entries, array.to_pylist()), pa.large_string())
+            array = format_label_maps(array)
         elif not is_string_column(array):
             raise self._create_type_error("labels", "a struct, a map or a JSON object", array)
         array = array.dictionary_encode()
