@@ -66,6 +66,7 @@ REPLACED_ROLES = ("trainer", "predictor", "store", "reducer")
 MONITORING_PATHS = ("/v1/status", "/metrics")
 MONITORING_REQUEST_COUNT = 5
 REQUEST_ID_COUNT = 100_000
+LEADER_SIGNALS = {"kill": signal.SIGKILL, "pause": signal.SIGSTOP}
 # An erasure is scheduled this long before its send, so that its stand-in sees it in time.
 LEAD_SECONDS = 0.05
 ACKNOWLEDGED, RETRAINED = ERASURE_STATES.index("acknowledged"), ERASURE_STATES.index("retrained")
@@ -184,14 +185,25 @@ class FleetDriver:
             shared.schedule_erasure(ALL_SHARDS, id_count, index % shared.size.nodes, start_time)
             for index, id_count in enumerate(id_counts)
         ]
-        if self._arguments.kills_leader:
-            await asyncio.sleep(LEAD_SECONDS + 1)
-            self._cluster.signal_processes(signal.SIGKILL, self._leader_node, "controller")
-            await self._isolate_leader()
-        async with asyncio.timeout(self._arguments.timeout_seconds):
+        async with self._fail_leader(), asyncio.timeout(self._arguments.timeout_seconds):
             while not (times := shared.erasures["state_times"][indexes, RETRAINED]).all():
                 await asyncio.sleep(0.05)
         return round(float(times.max() - start_time), 2)
+
+    @contextlib.asynccontextmanager
+    async def _fail_leader(self) -> AsyncIterator[None]:
+        """A killed controller restarts within a second. A paused one is silent like a lost machine, until the end."""
+        if (fault := self._arguments.leader_fault) is None:
+            yield
+            return
+        await asyncio.sleep(LEAD_SECONDS + 1)
+        (pid,) = self._cluster.signal_processes(LEADER_SIGNALS[fault], self._leader_node, "controller")
+        try:
+            await self._isolate_leader()
+            yield
+        finally:
+            if fault == "pause":
+                os.kill(pid, signal.SIGKILL)
 
     def _time_requests(self, path: str) -> dict[str, float]:
         """A real gateway answers them, one after the other."""
@@ -251,7 +263,8 @@ class FleetDriver:
         await self._isolate_leader()
         figures: dict[str, Any] = {}
         stage_totals = await self._read_stage_totals()
-        profiler, before, leader_node = self._start_profiler(name), self._take_sample(), self._leader_node
+        has_one_leader = not (self._arguments.leader_fault and name.startswith("wave"))
+        profiler, before = self._start_profiler(name), self._take_sample()
         try:
             yield figures
         finally:
@@ -261,7 +274,7 @@ class FleetDriver:
                 await asyncio.to_thread(profiler.wait)
         change = {key: after[key] - before[key] for key in after}
         rates = {key: value / change["time"] for key, value in change.items()}
-        if leader_node == self._leader_node:
+        if has_one_leader:
             figures["leader"] = {
                 "cores": round(rates["leader"], 2),
                 "sent_mb_per_second": round(rates["sent"] / 1e6, 1),
@@ -278,10 +291,10 @@ class FleetDriver:
         if change["TOKENLESS_REQUESTS"]:
             figures["mean_wait_ms"] = round(1000 * change["TOKENLESS_SECONDS"] / change["TOKENLESS_REQUESTS"], 1)
         if change["STOPPED_SAMPLES"]:
-            share = change["STOPPED_SAMPLES"] / change["SAMPLES"]
-            self.violations.append(f"P4: in {name}, {share:.2%} of the samples of a predictor found it stopped")
+            share, reason = change["STOPPED_SAMPLES"] / change["SAMPLES"], self._shared.controls["stop_reason"]
+            self.violations.append(f"P4: in {name}, predictors were stopped for {share:.2%} of the time: {reason}")
         await self._add_latencies(figures, before["time"], after["time"])
-        if leader_node == self._leader_node and name.startswith(("steady", "wave")):
+        if has_one_leader and name.startswith(("steady", "wave")):
             await self._add_stages(figures, stage_totals)
         self.result[name] = figures
         print_progress(format_result({name: figures}))
@@ -353,7 +366,7 @@ def run_fleet(cluster: TemporaryCluster, arguments: argparse.Namespace) -> dict[
             uvloop.run(driver.run_phases())
         except TimeoutError:
             driver.violations.append(f"a phase did not end within timeout_seconds={arguments.timeout_seconds}")
-        expected_term_count = 1 + arguments.kills_leader * len(arguments.waves)
+        expected_term_count = 1 + bool(arguments.leader_fault) * len(arguments.waves)
         if (term_count := count_terms(cluster.data_directory)) > expected_term_count:
             driver.violations.append(f"{term_count - expected_term_count} elections had no fault as their cause")
     return driver.result | {"violations": driver.violations}
@@ -369,7 +382,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--record-rate", type=float, default=50_000, help="records a second")
     parser.add_argument("--erasure-rate", type=float, default=100, help="single erasures a second")
     parser.add_argument("--waves", type=int, nargs="*", default=[500_000, 5_000_000], help="the accounts of each wave")
-    parser.add_argument("--kills-leader", action="store_true", help="kill the leader a second into each wave")
+    parser.add_argument("--leader-fault", choices=LEADER_SIGNALS, help="what happens a second into each wave")
     parser.add_argument("--waits-for-purge", action="store_true", help="end only when every erasure is purged")
     parser.add_argument("--idle-seconds", type=float, default=3)
     parser.add_argument("--tokenless-seconds", type=float, default=4)

@@ -125,7 +125,7 @@ class SharedState:
         self.trained_counts = create_shared_array(size.shards, "i8")
         self.clean_counts = create_shared_array(size.shards, "i8")
         self.controls = create_shared_array(
-            1, [("erasure_count", "i8"), ("record_rate", "f8"), ("tokenless_predictors", "i8")]
+            1, [("erasure_count", "i8"), ("record_rate", "f8"), ("tokenless_predictors", "i8"), ("stop_reason", "U100")]
         )[0]
 
     def schedule_erasure(self, shard_index: int, id_count: int, node_index: int, send_time: float) -> int:
@@ -516,7 +516,9 @@ class StandInNode:
             )
             counted_round_number, counted_version_count = lease.started_round_number, loader.applied_count
             counts[Count.SAMPLES] += 1
-            counts[Count.STOPPED_SAMPLES] += bool(rounds.stop_reason) or not rounds.has_lease
+            if rounds.stop_reason or not rounds.has_lease:
+                counts[Count.STOPPED_SAMPLES] += 1
+                shared.controls["stop_reason"] = rounds.stop_reason or "it has not started"
             if is_tokenless := predictor_index < shared.controls["tokenless_predictors"]:
                 waiting.append((lease.started_round_number, time.monotonic(), shared.answered_versions.max()))
                 rounds.request_round()

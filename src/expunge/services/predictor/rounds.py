@@ -21,7 +21,8 @@ MIN_ROUND_INTERVAL_SECONDS = 0.002
 MIN_BATCHED_PREDICTOR_COUNT = 64
 # A shorter lease could end before its holder has noticed that the agent is paused.
 MIN_BATCHED_LEASE_SECONDS = 2
-# An unanswered round is followed by another after this delay, which doubles with each one in a row.
+# An unanswered round is followed by another after twice the last round's duration, within these bounds, so that
+# busy grantors do not get more rounds. The delay doubles with each one in a row.
 MIN_HEDGE_DELAY_SECONDS = 0.01
 MAX_HEDGE_DELAY_SECONDS = 0.2
 RELEASE_TIMEOUT_SECONDS = 0.5
@@ -191,7 +192,8 @@ class RoundRunner:
             self._majority_names = [item.node_name for item in replies if item.max_version <= lease.applied_version]
         # The grantors that were not called may require a lower version.
         if (has_called_all or has_admitted) and round_.number > self._finished_number:
-            self._finished_number, self._hedge_seconds = round_.number, MIN_HEDGE_DELAY_SECONDS
+            self._finished_number, seconds = round_.number, read_lease_clock() - round_.start_time
+            self._hedge_seconds = min(max(MIN_HEDGE_DELAY_SECONDS, 2 * seconds), MAX_HEDGE_DELAY_SECONDS)
         if not self.has_lease or self.stop_reason:
             self.update_stop_reason()
         self.report_progress()
