@@ -1,4 +1,4 @@
-"""The cost of the agent's hop in a cluster of three nodes: single erasures with the agents running, and paused, in turn."""
+"""The cost of the hop in a cluster of three nodes: single erasures with the agents paused and running, in turn."""
 
 import os
 import signal
