@@ -62,6 +62,16 @@ async def test_wrong_sum_is_replaced_by_that_of_another_reducer(tmp_path, plane)
         await check_version(running, {3: None})
 
 
+async def test_fence_avoids_a_reducer_that_answers_only_pings(tmp_path, plane):
+    (node,) = create_config().cluster.nodes
+    config = create_config(cluster=ClusterConfig(nodes=(node, replace(node, name="other", host="other"))))
+    async with start_predictor(tmp_path, config, plane) as running:
+        sum_count = len(plane.reducers.requests)
+        plane.reducers.isolated_hosts.add(node.host)
+        await check_version(running, {3: None})
+        assert len(plane.reducers.requests) == sum_count
+
+
 @pytest.mark.parametrize("aggregation", ["mean_logit", "mean_probability"], ids=["fused", "unfused"])
 async def test_all_unreadable_models_are_reported_until_a_version_without_them_loads(tmp_path, aggregation):
     async with start_predictor(tmp_path, create_config(ensemble=EnsembleConfig(aggregation=aggregation))) as running:

@@ -70,12 +70,16 @@ class FakeReducers(RpcPool):
         self.piece_requests: list[GetModelPiece] = []
         # The hosts whose sums and pieces are wrong.
         self.corrupt_hosts: set[str] = set()
+        # The hosts that answer nothing but pings.
+        self.isolated_hosts: set[str] = set()
         self.known_voters = KnownVoters()
         self._plane = plane
 
     async def _send_request(self, host: str, port: int, request: Any, timeout_seconds: float) -> Any:
         if isinstance(request, Ping):
             return None
+        if host in self.isolated_hosts:
+            await asyncio.Event().wait()
         if isinstance(request, GetModelPiece):
             self.piece_requests.append(request)
             (model,) = await self._read_models([request.voter])

@@ -181,4 +181,7 @@ class Lease:
             return "no majority of the grantors answers"
         if confirmed_version < self.min_version:
             return f"the grantors require version {self.min_version}, which is not loaded or not yet in use"
-        return "no leader has enforced an erasure that is at its deadline, or that a rollback may have undone"
+        return (
+            "no leader has enforced an erasure that is at its deadline, or that a rollback may have undone, or has"
+            " answered the grantors since they were paused"
+        )

@@ -162,7 +162,8 @@ class SumLoader:
             await _gather_results(fetch_pieces, list(range(min(count_pieces(reference), MAX_CONCURRENT_PIECE_COUNT))))
             return model
 
-        model = await self._ask_reducer(fetch_model, CallLevel.SUM_MODELS, frozenset([voter]))
+        # A reducer that is cut off from its peers still answers pings, and must be replaced before the timeout.
+        model = await self._ask_reducer(fetch_model, CallLevel.SUM_MODELS, frozenset([voter]), is_late_by_itself=True)
         if await run_arithmetic(reference.size, compute_digest, model) != reference.digest:
             raise UnavailableError(f"the pieces of {reference.key} do not match its digest")
         return voter, model
@@ -198,7 +199,11 @@ class SumLoader:
         return part
 
     async def _ask_reducer(
-        self, fetch: Callable[[NodeConfig], Awaitable[Result]], level: int, voters: VoterSet
+        self,
+        fetch: Callable[[NodeConfig], Awaitable[Result]],
+        level: int,
+        voters: VoterSet,
+        is_late_by_itself: bool = False,
     ) -> Result:
         """Return the result of `fetch` from this node's reducer, or else from another."""
 
@@ -210,7 +215,9 @@ class SumLoader:
 
         # After its own node, each predictor ranks the reducers differently, which spreads the load of a failed one.
         rankings = {0: self._reducers.rank_reducers(self._node_name, self._node_name)}
-        (result,) = await self._reducers.distribute_items(rankings, call_node, level, voters)
+        (result,) = await self._reducers.distribute_items(
+            rankings, call_node, level, voters, is_late_by_itself=is_late_by_itself
+        )
         if isinstance(result, UnreadableModelsError):
             raise result
         return result
