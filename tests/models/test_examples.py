@@ -57,7 +57,6 @@ def test_peft_model_fine_tunes_a_base_from_the_hub_and_gives_one_score_in_any_ba
     pytest.importorskip("peft")
     monkeypatch.syspath_prepend(EXAMPLES_DIRECTORY / "peft_model")
     specification = load_config(EXAMPLES_DIRECTORY / "peft_model/expunge.toml").get_specification()
-    for name in ("separate_process", "predictions"):  # All checks take 50 s.
-        CHECKS[name](specification)
+    CHECKS["predictions"](specification)  # All checks would take 50 s.
     scores = compute_scores(specification, pack_texts(TEXTS), pack_texts(["lottery reward", "dinner tomorrow"]))
     assert scores[0] > 0.5 > scores[1]

@@ -32,8 +32,12 @@ def create_specification(class_name="DropoutModel", label_names=(), seed=0, devi
     ],
 )
 def test_module_with_dropout_and_buffers_conforms(specification):
-    for name in CHECKS.keys() - {"separate_process"}:  # The example's test has that one.
+    for name in CHECKS.keys() - {"separate_process"}:
         CHECKS[name](specification)
+
+
+def test_module_has_the_same_weights_in_another_process():
+    CHECKS["separate_process"](create_specification())
 
 
 def test_model_learns_and_its_seed_matters():
