@@ -177,6 +177,12 @@ def test_ambiguous_or_invalid_file_is_refused(tmp_path, content, options, messag
         read_file(tmp_path / "a.csv", content, **options)
 
 
+def test_title_is_skipped_but_not_a_record_without_known_labels(tmp_path):
+    assert len(read_file(tmp_path / "a.csv", "Reviews,,\nuser_id,text,spam\nu1,a,1\n")) == 1
+    with pytest.raises(InvalidInputError, match="line 1 is a record"):
+        read_file(tmp_path / "a.csv", "u0,b,\nuser_id,text,spam\nu1,a,1\n")
+
+
 def test_old_file_is_read_while_an_ensemble_reads_its_label(tmp_path):
     ensemble = replace(ENSEMBLE, default_label_name="spam")
     assert read_file(tmp_path / "a.csv", "user_id,text,label\nu1,a,1\n", ensemble)["label"].to_pylist() == [1]

@@ -170,6 +170,10 @@ def test_files_and_backups_keep_every_field(start_cluster, tmp_path):
     assert get_json_output("audit", "--records", paths["export.parquet"], *flags)["is_match"]
     results = get_json_output("evaluate", paths["export.parquet"], *flags)["ensembles"]
     assert [(item["label"], item["auc"] > 0.9) for item in results] == [("spam", True), ("scam", True)]
+    options = ["--label", "scam", "--unsharded", "--learning-rate", 0.35, "--shard-dropout"]
+    result = get_json_output("evaluate", paths["export.parquet"], *options, *flags)
+    assert result["shard_dropout"]["results"][0]["recall_at_1_percent_fpr"] == results[1]["recall_at_1_percent_fpr"]
+    assert result["unsharded"]["metrics"]["auc"] > 0.9
     flagged_counts = get_json_output("score", paths["train.csv"], "--output", paths["scores.parquet"], *flags)[
         "flagged_counts"
     ]

@@ -46,7 +46,10 @@ def load_model(specification: TrainingSpecification, role: PinRole = "training")
             f"model {name!r} needs version, create_state, train_slice, export_weights and compute_logits"
         )
     if specification.ensemble.label_names and not getattr(model, "supports_label_names", False):
-        raise InvalidInputError(f"ensemble.label_names is set, but model {name!r} does not set `supports_label_names`")
+        raise InvalidInputError(
+            f"ensemble.label_names is set, but model {name!r} (version {specification.model.version}) has one label."
+            ' Set [model] name = "subword" without a version, or use a plug-in that sets `supports_label_names`'
+        )
     for library in getattr(model, "libraries", ()):
         try:
             importlib.metadata.distribution(library)

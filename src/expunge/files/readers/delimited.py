@@ -167,8 +167,12 @@ def _check_title(lines: list[bytes], layout: _Layout) -> None:
     for line_index in range(len(lines) - 1):
         with suppress(csv.Error):
             cells = next(_create_reader(lines[line_index:], layout.header.delimiter, layout.mapping))
-            if len(cells) == len(layout.header.names) and all(
-                labels.is_label_cell(field, cells[index]) for field, index in label_indexes.items()
+            # A spreadsheet pads a title with empty cells, which would pass for unknown labels.
+            is_title = "label" not in label_indexes and sum(map(bool, cells)) <= 1
+            if (
+                len(cells) == len(layout.header.names)
+                and not is_title
+                and all(labels.is_label_cell(field, cells[index]) for field, index in label_indexes.items())
             ):
                 raise InvalidInputError(
                     f"line {line_index + 1} is a record, but the header is at line {len(lines)}; put it first"
