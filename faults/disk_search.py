@@ -9,6 +9,7 @@ from collections.abc import Container, Iterator
 from pathlib import Path
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -34,6 +35,22 @@ class FileContents(NamedTuple):
 def list_files(directory: Path) -> Iterator[Path]:
     """Yield the files under `directory`, which may change meanwhile."""
     return (Path(parent, name) for parent, _, names in os.walk(directory) for name in names)
+
+
+def read_assembled_file(path: Path) -> bytes:
+    """Return the object of an overlay, so that its compressed columns can be decoded, and any other file as it is."""
+    data = path.read_bytes()
+    with contextlib.suppress(ValueError, LookupError, StopIteration, msgspec.DecodeError):
+        if data.startswith(b"EXPOVRLY"):
+            literals_start = 28 + int.from_bytes(data[8:12], "little")
+            runs, literals = msgspec.msgpack.decode(data[28:literals_start])[3], data[literals_start:]
+            base, result = next(path.parent.glob(f"{path.name}~*")).read_bytes(), b""
+            for offset, base_offset, size in runs:
+                literal_size = offset - len(result)
+                result += literals[:literal_size] + base[base_offset : base_offset + size]
+                literals = literals[literal_size:]
+            return result + literals
+    return data
 
 
 def decode_file(data: bytes) -> FileContents:
@@ -118,7 +135,7 @@ class DiskSearcher:
             with contextlib.suppress(OSError):
                 status = path.stat()
                 key = (path, status.st_ino, status.st_size, status.st_mtime_ns)
-                contents = self._cache.get(key) or self._decode_data(path.read_bytes())
+                contents = self._cache.get(key) or self._decode_data(read_assembled_file(path))
                 if path in ignored_paths:
                     continue
                 cache[key] = contents

@@ -45,6 +45,7 @@ LEDGER_ENTRY_FORMAT = Format(1)
 LEDGER_ARCHIVE_FORMAT = Format(1)
 
 # Files that only their own node reads.
+OVERLAY_FORMAT = Format(1)
 LEDGER_DATABASE_FORMAT = Format(2)
 TOMBSTONE_RUN_FORMAT = Format(2, oldest_version=2)
 # Version 3 has the cluster's id, location and bucket prefix.

@@ -14,6 +14,7 @@ from expunge.storage.disk import file_groups
 from expunge.storage.objects.interface import compute_digest
 from expunge.storage.objects.io_classes import IoClass
 from expunge.storage.objects.protocol import ObjectGroup
+from faults.disk_search import read_assembled_file
 from tests.support.in_memory_shard import InMemoryShard, create_record
 from tests.support.store_cluster import FAST_OPTIONS, StoreCluster, run_store_cluster
 from tests.support.waiting import wait_until_async
@@ -73,7 +74,7 @@ async def test_rewritten_segment_is_sent_as_a_patch_to_the_owners_with_a_valid_b
     monkeypatch.setattr(objects, "_call", record_call)
     await objects.put_group([(reference, data)], patches=[patch])
     await wait_until_async(lambda: len(cluster.list_holders(reference.key)) == 3)
-    assert [cluster.get_path(index, reference.key).read_bytes() for index in range(3)] == [data] * 3
+    assert [read_assembled_file(cluster.get_path(index, reference.key)) for index in range(3)] == [data] * 3
     assert sorted(name for name, is_patch in requests if not is_patch) == ["node-1", "node-2"]
 
 

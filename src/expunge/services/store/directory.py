@@ -14,7 +14,7 @@ import os
 import shutil
 import time
 from collections import Counter, defaultdict
-from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator
+from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
@@ -32,7 +32,7 @@ from expunge.services.store.references import References, get_group
 from expunge.storage.disk.durability import Pacing, create_disk_error
 from expunge.storage.objects.files import CorruptCopyError, get_object_path
 from expunge.storage.objects.io_classes import IoClass
-from expunge.storage.objects.protocol import ObjectGroup, ObjectRange, get_whole_range
+from expunge.storage.objects.protocol import ObjectGroup, ObjectPatch, ObjectRange, get_whole_range
 
 logger = logging.getLogger(__name__)
 
@@ -190,10 +190,12 @@ class ObjectDirectory:
             return False
         return True
 
-    async def write_group(self, objects: ObjectGroup, io_class: IoClass | None) -> None:
+    async def write_group(
+        self, objects: ObjectGroup, io_class: IoClass | None, patches: Sequence[ObjectPatch] = ()
+    ) -> None:
         """Store copies in order, unless the current view makes one garbage. Without `io_class`, they are not synced.
 
-        Cancellation does not stop the write.
+        `patches` is empty, or has the patch that produced each object. Cancellation does not stop the write.
         """
         sizes = {reference.key: reference.size for reference, _ in objects}
         if len(sizes) != len(objects) or len(set(map(get_group, sizes))) != 1:
@@ -210,7 +212,7 @@ class ObjectDirectory:
         async def write_objects() -> None:
             try:
                 await self._release_buffers(replaced)
-                await self.disk.write_group(get_group(reference.key), objects, io_class)
+                await self.disk.write_group(get_group(reference.key), objects, io_class, patches)
             finally:
                 self._pending_write_bytes -= total_size
             for key, size in sizes.items():

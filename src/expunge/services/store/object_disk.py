@@ -4,13 +4,16 @@ import asyncio
 import contextlib
 import logging
 import os
+import threading
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from expunge.data.objects.object_kinds import ObjectKind, get_object_kind
 from expunge.formats import BATCH_GROUP, ObjectReference
 from expunge.services.store.io_scheduler import THREAD_COUNT, IoScheduler
+from expunge.services.store.overlay_files import link_base, trim_bases
 from expunge.storage.disk.durability import (
     MAX_STEP_BYTES,
     SYNC_COST_BYTES,
@@ -33,6 +36,7 @@ from expunge.storage.objects.files import (
 )
 from expunge.storage.objects.interface import check_digest
 from expunge.storage.objects.io_classes import IoClass
+from expunge.storage.objects.overlays import BASE_SEPARATOR, read_layout
 from expunge.storage.objects.patches import apply_patch
 from expunge.storage.objects.protocol import ObjectGroup, ObjectPatch, ObjectRange
 
@@ -53,6 +57,9 @@ class ObjectDisk:
         self.scheduler = IoScheduler(os.path.join(os.path.dirname(path), _PROBE_FILE_NAME))
         self._file_groups = FileGroups()
         self._created_groups: set[str] = set()
+        # The groups that may have overlays. A group's lock orders their writes and the deletions of segments.
+        self._overlay_groups: set[str] = set()
+        self._overlay_locks: dict[str, threading.Lock] = defaultdict(threading.Lock)
         # By group, the modification times of its directory at the last two calls of `list_changed_groups`.
         self._modification_times: dict[str, tuple[int, int | None]] = {}
         # Separate threads, so that cached reads do not wait for an fsync.
@@ -68,17 +75,24 @@ class ObjectDisk:
         spread_subdirectories(self.path)
         sizes: dict[str, dict[str, int]] = defaultdict(dict)
         for directory in filter(Path.is_dir, Path(self.path).iterdir()):
-            temporary_paths = []
+            temporary_paths, overlay_keys = [], set()
             with os.scandir(directory) as entries:
                 for entry in entries:
                     if KEY_PATTERN.fullmatch(key := f"{directory.name}/{entry.name}"):
                         sizes[directory.name][key] = entry.stat().st_size
-                    elif KEY_PATTERN.fullmatch(f"{directory.name}/{entry.name.removeprefix('.')}"):
+                    elif KEY_PATTERN.fullmatch(overlay_key := key.partition(BASE_SEPARATOR)[0]):
+                        overlay_keys.add(overlay_key)
+                    elif KEY_PATTERN.fullmatch(overlay_key.replace("/.", "/", 1)):
                         temporary_paths.append(entry.path)
                     else:
                         logger.warning("%s is not an object, so it is never swept", entry.path)
             # This also makes durable the deletions of a process that died before its fsync.
             self._file_groups.delete_files(str(directory), dict.fromkeys(temporary_paths, 0))
+            if overlay_keys:
+                self._overlay_groups.add(directory.name)
+                trim_bases(str(directory), UNPACED)
+                for key in overlay_keys & sizes[directory.name].keys():
+                    sizes[directory.name][key], _ = read_layout(f"{self.path}/{key}")
             self._add_group(directory.name)
         return sizes
 
@@ -111,7 +125,7 @@ class ObjectDisk:
         if data is not None:
             return data
 
-        def read_from_disk(pacing: Pacing) -> bytes | None:
+        def read_from_disk(pacing: Pacing) -> memoryview | None:
             if not os.path.exists(get_object_path(self.path, object_range.key)):
                 return None
             with pacing.pace_step(object_range.size):
@@ -139,10 +153,17 @@ class ObjectDisk:
 
         return self.scheduler.run(IoClass.REPAIR, sync_file_and_directory)
 
-    def write_group(self, group: str, objects: ObjectGroup, io_class: IoClass | None) -> asyncio.Future[None]:
-        """Verify and write `objects`. Without `io_class`, they are not synced."""
+    def write_group(
+        self, group: str, objects: ObjectGroup, io_class: IoClass | None, patches: Sequence[ObjectPatch] = ()
+    ) -> asyncio.Future[None]:
+        """Verify and write `objects`. Without `io_class`, they are not synced. Patched ones are already verified."""
+        overlay_lock = self._overlay_locks[group]
 
         def write_objects(pacing: Pacing) -> None:
+            if patches:
+                with overlay_lock:
+                    self._write_overlays(group, objects, patches, pacing)
+                return
             for reference, data in objects:
                 if not reference.node:  # An object with one copy is verified when it is read.
                     check_digest(reference, data)
@@ -154,6 +175,18 @@ class ObjectDisk:
         if io_class is IoClass.INGEST and sum(len(data) for _, data in objects) <= _MAX_UNPACED_BYTES:
             return self.scheduler.run_small_write(write_objects)
         return self.scheduler.run(io_class, write_objects)
+
+    def _write_overlays(self, group: str, objects: ObjectGroup, patches: Sequence[ObjectPatch], pacing: Pacing) -> None:
+        self._overlay_groups.add(group)
+        overlays = {
+            reference.key: link_base(get_object_path(self.path, reference.key), data, patch)
+            for (reference, data), patch in zip(objects, patches, strict=True)
+            if all(key.startswith(f"{group}/") for key in patch.base_keys)
+        }
+        if any(overlays.values()):
+            with pacing.pace_step(SYNC_COST_BYTES):
+                sync_path(f"{self.path}/{group}")
+        self.write_files(group, {item.key: overlays.get(item.key) or data for item, data in objects}, pacing)
 
     def write_files(self, group: str, objects: Mapping[str, bytes | memoryview], pacing: Pacing | None) -> None:
         """Write `objects` by key and in order. Without `pacing`, they are not synced. This blocks."""
@@ -183,7 +216,15 @@ class ObjectDisk:
                 del paths[path]
             self._file_groups.delete_files(f"{self.path}/{group}", paths, pacing)
 
-        return self.scheduler.run(IoClass.PURGE, delete_paths)
+        def delete_segments(pacing: Pacing) -> None:
+            with overlay_lock:
+                delete_paths(pacing)
+                if group in self._overlay_groups and os.path.exists(f"{self.path}/{group}"):
+                    trim_bases(f"{self.path}/{group}", pacing)
+
+        overlay_lock = self._overlay_locks[group]
+        has_segments = ObjectKind.SEGMENT in map(get_object_kind, sizes)
+        return self.scheduler.run(IoClass.PURGE, delete_segments if has_segments else delete_paths)
 
     def _add_group(self, group: str) -> None:
         self._created_groups.add(group)

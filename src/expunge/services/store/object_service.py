@@ -90,10 +90,10 @@ class ObjectService:
         await self.is_swept.wait()
         if request.patches:
             objects = await self._directory.disk.apply_patches(request.references, request.patches)
-        else:
-            bounds = itertools.accumulate((reference.size for reference in request.references), initial=0)
-            parts = [request.data[start:end] for start, end in itertools.pairwise(bounds)]
-            objects = list(zip(request.references, parts, strict=True))
+            return await self._directory.write_group(objects, request.io_class, request.patches)
+        bounds = itertools.accumulate((reference.size for reference in request.references), initial=0)
+        parts = [request.data[start:end] for start, end in itertools.pairwise(bounds)]
+        objects = list(zip(request.references, parts, strict=True))
         if len(objects) == 1:
             ((reference, data),) = objects
             if reference.node and get_object_kind(reference.key) is ObjectKind.PARTIAL_COPY:

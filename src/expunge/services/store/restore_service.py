@@ -16,6 +16,7 @@ from expunge.services.store.directory import ObjectDirectory
 from expunge.services.store.node_directory import UnreadDataFile
 from expunge.storage.ledger.protocol import ItemPage, ReadDiskLedger
 from expunge.storage.objects.files import get_object_path, get_objects_directory
+from expunge.storage.objects.overlays import read_object_range
 from expunge.storage.objects.protocol import (
     DeleteObjects,
     DescribeDisk,
@@ -59,9 +60,9 @@ def create_restore_handlers(
         return list(directory.sizes.get(request.group, ()))
 
     async def read_object(request: ReadUnverifiedObject) -> memoryview:
-        path = Path(get_object_path(get_objects_directory(settings.node_directory), request.key))
+        path = get_object_path(get_objects_directory(settings.node_directory), request.key)
         try:
-            return memoryview(await asyncio.to_thread(path.read_bytes))
+            return await asyncio.to_thread(read_object_range, path)
         except OSError as error:
             raise NotFoundError(f"{settings.node.name} cannot read {request.key}: {error.strerror}") from error
 

@@ -4,12 +4,11 @@ import mmap
 import os
 import re
 
-import numpy as np
-
 from expunge.data.objects.checksums import matches_digest
 from expunge.errors import InvalidInputError
 from expunge.formats import ObjectReference
 from expunge.storage.objects.interface import compute_digest
+from expunge.storage.objects.overlays import read_object_range
 from expunge.storage.objects.protocol import ObjectRange
 
 KEY_PATTERN = re.compile(r"[a-z][a-z0-9-]{0,62}/[0-9]{1,20}-[\w.=+-]{0,180}", re.ASCII)
@@ -31,39 +30,30 @@ def get_object_path(objects_directory: str, key: str) -> str:
     return f"{objects_directory}/{key}"
 
 
-def read_file_range(objects_directory: str, object_range: ObjectRange) -> bytes | None:
+def read_file_range(objects_directory: str, object_range: ObjectRange) -> memoryview | None:
     """Return the verified bytes, or None if the file does not exist. Raises CorruptCopyError."""
+    path = get_object_path(objects_directory, object_range.key)
     try:
-        descriptor = os.open(get_object_path(objects_directory, object_range.key), os.O_RDONLY)
-        try:
-            data = os.pread(descriptor, object_range.size, object_range.offset)
-        finally:
-            os.close(descriptor)
+        data = read_object_range(path, object_range.offset, object_range.size)
     except FileNotFoundError:
         return None
     except OSError as error:
         raise CorruptCopyError(object_range.key) from error
     if not matches_digest(data, object_range.digest):
         raise CorruptCopyError(object_range.key)
-    return data
+    return data.toreadonly()
 
 
 def read_cached_range(objects_directory: str, object_range: ObjectRange) -> memoryview | None:
     """Return the verified range if the page cache has it, or else None."""
     if not hasattr(os, "RWF_NOWAIT"):
         return None
-    # A bytearray would touch each new page while holding the GIL, which stalled a store for 0.3 s on one batch.
-    data = np.empty(object_range.size, np.uint8).data
+    path = get_object_path(objects_directory, object_range.key)
     try:
-        descriptor = os.open(get_object_path(objects_directory, object_range.key), os.O_RDONLY)
-        try:
-            read_size = os.preadv(descriptor, [data], object_range.offset, os.RWF_NOWAIT)
-        finally:
-            os.close(descriptor)
+        data = read_object_range(path, object_range.offset, object_range.size, os.RWF_NOWAIT)
     except OSError:
         return None
-    # After a short read, the rest of `data` may still hold the right bytes from an earlier one.
-    return data if read_size == len(data) and matches_digest(data, object_range.digest) else None
+    return data if matches_digest(data, object_range.digest) else None
 
 
 def map_file(objects_directory: str, reference: ObjectReference) -> memoryview | None:

@@ -4,6 +4,7 @@ from expunge.errors import NotFoundError
 from expunge.formats import ObjectReference
 from expunge.storage.objects.files import get_object_path
 from expunge.storage.objects.interface import compute_digest
+from expunge.storage.objects.overlays import read_object_range
 from expunge.storage.objects.protocol import ObjectPatch
 
 
@@ -12,11 +13,10 @@ def apply_patch(objects_directory: str, reference: ObjectReference, patch: Objec
     bases = []
     for key in patch.base_keys:
         try:
-            with open(get_object_path(objects_directory, key), "rb", buffering=0) as file:
-                bases.append(file.readall())
+            bases.append(read_object_range(get_object_path(objects_directory, key)))
         except OSError as error:
             raise NotFoundError(f"cannot read {key}, a base of {reference.key}") from error
-    base, literals = memoryview(b"".join(bases)), memoryview(patch.literals)
+    base, literals = bases[0] if len(bases) == 1 else memoryview(b"".join(bases)), memoryview(patch.literals)
     parts, end = [], 0
     for offset, base_offset, size in patch.copies:
         parts += [literals[: offset - end], base[base_offset : base_offset + size]]

@@ -1,0 +1,225 @@
+"""A purge writes overlays. P8: once the predecessor is deleted, no file holds what the overlay leaves out."""
+
+import contextlib
+import itertools
+import os
+import random
+import shutil
+import sys
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from expunge.data.objects.binary_diff import find_copies
+from expunge.formats import ObjectReference
+from expunge.services.store import overlay_files
+from expunge.services.store.object_disk import ObjectDisk
+from expunge.services.trainer.segment_patches import SegmentPatcher
+from expunge.storage.objects.files import CorruptCopyError, read_file_range
+from expunge.storage.objects.interface import compute_digest
+from expunge.storage.objects.io_classes import IoClass
+from expunge.storage.objects.overlays import read_object_range
+from expunge.storage.objects.protocol import ObjectPatch, get_whole_range
+from faults.disk_search import list_files, read_assembled_file
+from tests.support.in_memory_shard import InMemoryShard, create_record
+from tests.support.store_cluster import StoreCluster, put_shard
+from tests.support.waiting import wait_until_async
+
+pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="other systems write whole segments")
+
+RECORDS = [random.Random(index).randbytes(100) for index in range(6000)]
+
+
+def create_segment(*erased_rows: int) -> bytes:
+    return b"".join(record for row, record in enumerate(RECORDS) if row not in erased_rows)
+
+
+def create_reference(number: int, data: bytes) -> ObjectReference:
+    return ObjectReference(f"shard-0/{number}-segment-0", len(data), compute_digest(data))
+
+
+class Disk:
+    """Holds versions of one segment, by number. Version 0 has all of RECORDS."""
+
+    def __init__(self, path: Path) -> None:
+        self.path, self.versions = path, {0: create_segment()}
+        self.files = ObjectDisk(str(path))
+        self.files.scan_files()
+        self.files.write_files("shard-0", {self.get_reference(0).key: self.versions[0]}, None)
+
+    def get_reference(self, number: int) -> ObjectReference:
+        return create_reference(number, self.versions[number])
+
+    def restart(self) -> dict[str, int]:
+        self.files.close()
+        self.files = ObjectDisk(str(self.path))
+        return self.files.scan_files()["shard-0"]
+
+    async def write_version(self, number: int, predecessor: int, *erased_rows: int) -> None:
+        data = self.versions[number] = create_segment(*erased_rows)
+        copies = find_copies(
+            np.frombuffer(self.versions[predecessor], np.uint8), np.frombuffer(data, np.uint8)
+        ).tolist()
+        bounds = [0, *(bound for offset, _, size in copies for bound in (offset, offset + size)), len(data)]
+        literals = b"".join(data[start:end] for start, end in zip(bounds[::2], bounds[1::2], strict=True))
+        patches = [ObjectPatch([self.get_reference(predecessor).key], copies, literals)]
+        objects = await self.files.apply_patches([self.get_reference(number)], patches)
+        await self.files.write_group("shard-0", objects, IoClass.PURGE, patches)
+
+    async def delete_versions(self, *numbers: int) -> None:
+        await self.files.delete_files("shard-0", {self.get_reference(number).key: -1 for number in numbers})
+
+    def is_readable(self, number: int) -> bool:
+        return read_file_range(str(self.path), get_whole_range(self.get_reference(number))) is not None
+
+    def get_file_size(self, number: int) -> int:
+        return (self.path / self.get_reference(number).key).stat().st_size
+
+    def holds_row(self, row: int) -> bool:
+        """A record may lie in two pages, so each end is searched."""
+        files = [path.read_bytes() for path in list_files(self.path)]
+        return any(part in data for data in files for part in (RECORDS[row][:8], RECORDS[row][-8:]))
+
+
+@pytest.fixture
+def disk(tmp_path):
+    disk = Disk(tmp_path / "objects")
+    yield disk
+    disk.files.close()
+
+
+@pytest.mark.parametrize("can_punch_holes", [True, False])
+async def test_each_purge_writes_little_and_leaves_no_erased_byte(disk: Disk, can_punch_holes, monkeypatch) -> None:
+    if not can_punch_holes:
+        monkeypatch.setattr(overlay_files, "punch_hole", lambda *arguments: False)
+    generator, erased_rows, sizes = random.Random(0), [], []
+    for number, new_rows in enumerate([[0, 40, 5999], *(generator.sample(range(6000), 2) for _ in range(14))], 1):
+        erased_rows += new_rows
+        await disk.write_version(number, number - 1, *erased_rows)
+        assert disk.is_readable(number - 1) and disk.is_readable(number) and all(map(disk.holds_row, new_rows))
+        await disk.delete_versions(number - 1)
+        assert disk.is_readable(number) and not any(map(disk.holds_row, erased_rows))
+        sizes.append(disk.get_file_size(number))
+        for offset in generator.sample(range(len(disk.versions[number])), 10):
+            size, path = generator.randrange(50_000), str(disk.path / disk.get_reference(number).key)
+            assert read_object_range(path, offset, size) == disk.versions[number][offset : offset + size]
+    # The literals grow until a whole file starts again.
+    whole_position = sizes.index(max(sizes))
+    assert sizes[0] < 20_000 and sizes[whole_position] > 590_000 and sizes[whole_position + 1] < 50_000
+    assert disk.restart() == {disk.get_reference(15).key: len(disk.versions[15])}
+    await disk.delete_versions(15)
+    assert not list(list_files(disk.path))
+
+
+@pytest.mark.parametrize("order", list(itertools.permutations(range(3))))
+@pytest.mark.parametrize("second_predecessor", [0, 1])
+async def test_versions_that_share_a_base_may_be_deleted_in_any_order(disk: Disk, second_predecessor, order) -> None:
+    erased_rows = {0: [], 1: [1000], 2: [1000, 3000] if second_predecessor else [3000]}
+    await disk.write_version(1, 0, *erased_rows[1])
+    await disk.write_version(2, second_predecessor, *erased_rows[2])
+    for position, number in enumerate(order, 1):
+        await disk.delete_versions(number)
+        assert all(map(disk.is_readable, order[position:]))
+        for row in (1000, 3000):
+            assert disk.holds_row(row) == any(row not in erased_rows[kept] for kept in order[position:])
+
+
+async def test_base_is_trimmed_on_a_copy_of_the_disk_and_beside_a_foreign_link(disk: Disk, tmp_path) -> None:
+    await disk.write_version(1, 0, 1000)
+    shutil.copytree(disk.path, tmp_path / "copy")
+    shutil.rmtree(disk.path)
+    (tmp_path / "copy").rename(disk.path)
+    shutil.copytree(disk.path, tmp_path / "snapshot", copy_function=os.link)
+    snapshot = {path: path.read_bytes() for path in list_files(tmp_path / "snapshot")}
+    disk.restart()
+    await disk.delete_versions(0)
+    assert disk.is_readable(1) and not disk.holds_row(1000)
+    assert snapshot == {path: path.read_bytes() for path in snapshot}
+
+
+@pytest.mark.parametrize("damage", ["header", "literal", "base", "repair"])
+async def test_damaged_or_replaced_overlay_keeps_no_erased_byte(disk: Disk, damage: str) -> None:
+    await disk.write_version(1, 0, 1000)
+    path = disk.path / disk.get_reference(1).key
+    if damage == "repair":
+        await disk.files.write_group("shard-0", [(disk.get_reference(1), disk.versions[1])], IoClass.REPAIR)
+    else:
+        with open(next(path.parent.glob("*~*")) if damage == "base" else path, "r+b") as file:
+            file.seek(2000 if damage != "header" else 60)
+            file.write(b"damage")
+    await disk.delete_versions(0)
+    assert not disk.holds_row(1000)
+    with contextlib.nullcontext() if damage == "repair" else pytest.raises(CorruptCopyError):
+        assert disk.is_readable(1)
+
+
+class CrashError(BaseException):
+    pass
+
+
+@pytest.mark.parametrize("can_punch_holes", [True, False])
+async def test_crash_before_any_file_operation_loses_no_version(tmp_path, can_punch_holes: bool) -> None:
+    async def purge_twice(disk: Disk, confirmed: list[int]) -> None:
+        for number, erased_rows in ((1, [1000]), (2, [1000, 3000])):
+            await disk.write_version(number, number - 1, *erased_rows)
+            confirmed.append(number)
+            await disk.delete_versions(number - 1)
+
+    def count_calls(function, remaining_counts):
+        def call_or_crash(*arguments):
+            if next(remaining_counts) <= 0:
+                raise CrashError
+            return function(*arguments)
+
+        return call_or_crash
+
+    for call_count in itertools.count():
+        disk, confirmed, remaining_counts = Disk(tmp_path / str(call_count)), [0], itertools.count(call_count, -1)
+        with pytest.MonkeyPatch.context() as patches, contextlib.suppress(CrashError):
+            punch_hole = overlay_files.punch_hole if can_punch_holes else lambda *arguments: False
+            patches.setattr(overlay_files, "punch_hole", count_calls(punch_hole, remaining_counts))
+            for name in ("link", "unlink", "replace"):
+                patches.setattr(os, name, count_calls(getattr(os, name), remaining_counts))
+            await purge_twice(disk, confirmed)
+        # The sweep deletes only what the index lists.
+        sizes, number = disk.restart(), confirmed[-1]
+        assert sizes.pop(disk.get_reference(number).key) == len(disk.versions[number])
+        if sizes:
+            await disk.files.delete_files("shard-0", sizes)
+        disk.files.close()
+        assert disk.is_readable(number) and [disk.holds_row(1000), disk.holds_row(3000)] == [number < 1, number < 2]
+        if next(remaining_counts) >= 0:
+            break
+    assert call_count > 10
+
+
+async def test_stores_purge_a_real_segment_and_repair_a_lost_base(cluster: StoreCluster) -> None:
+    shard, patcher, objects = InMemoryShard(), SegmentPatcher(), cluster.open_objects()
+    records = [create_record(f"u{index}", 0) for index in range(8000)]
+    shard.ingest([record | {"text": f"{record['text']} <{record['user_id']}>"} for record in records])
+    shard.train()
+    (base,) = shard.read_manifest().list_segments()
+    shard.erase(erasure=["u1", "u2"])
+    shard.train()
+    shard.rewrite()
+    (reference,) = shard.read_manifest().list_segments()
+    patcher.add_base(base, shard.objects.get(base))
+    patch = patcher.create_patch(reference, data := shard.objects.get(reference))
+    await objects.put(base.key, shard.objects.get(base))
+    await wait_until_async(lambda: len(cluster.list_holders(base.key)) == 3)
+    await objects.put_group([(reference, data)], IoClass.PURGE, [patch])
+    await wait_until_async(lambda: len(cluster.list_holders(reference.key)) == 3)
+
+    await cluster.sweep(last_attempt_id=100, shards=[await put_shard(objects, 100, [reference])])
+
+    for index in range(3):
+        path = cluster.get_path(index, reference.key)
+        assert path.stat().st_size < len(data) / 4 and read_assembled_file(path) == data
+        stored_data = b"".join(map(Path.read_bytes, list_files(path.parent)))
+        assert b"<u3>" in stored_data and b"<u1>" not in stored_data and b"<u2>" not in stored_data
+    next(path.parent.glob("*~")).unlink()
+    assert await cluster.open_objects(2).get(reference) == data
+    await cluster.stop_nodes(2)
+    await cluster.start_nodes(2)
+    await wait_until_async(lambda: path.read_bytes() == data)
