@@ -110,7 +110,10 @@ def measure_design(name: str, old_files: list[bytes], purge, *changes) -> None:
 
 def read_segments(shard: InMemoryShard) -> dict[int, bytes]:
     partitions = shard.read_manifest().partitions
-    return {item.base.slice_indexes[0] << 64 | item.start_hash_word: shard.objects.get(item.base.reference) for item in partitions}
+    return {
+        item.base.slice_indexes[0] << 64 | item.start_hash_word: shard.objects.get(item.base.reference)
+        for item in partitions
+    }
 
 
 parser = argparse.ArgumentParser(description=__doc__)

@@ -94,21 +94,22 @@ async def test_each_purge_writes_little_and_leaves_no_erased_byte(disk: Disk, ca
     if not can_punch_holes:
         monkeypatch.setattr(overlay_files, "punch_hole", lambda *arguments: False)
     generator, erased_rows, sizes = random.Random(0), [], []
-    for number, new_rows in enumerate([[0, 40, 5999], *(generator.sample(range(6000), 2) for _ in range(14))], 1):
+    for number, new_rows in enumerate([[0, 40, 5999], *(generator.sample(range(6000), 2) for _ in range(44))], 1):
         erased_rows += new_rows
         await disk.write_version(number, number - 1, *erased_rows)
         assert disk.is_readable(number - 1) and disk.is_readable(number) and all(map(disk.holds_row, new_rows))
         await disk.delete_versions(number - 1)
-        assert disk.is_readable(number) and not any(map(disk.holds_row, erased_rows))
+        assert disk.is_readable(number) and not any(map(disk.holds_row, new_rows))
         sizes.append(disk.get_file_size(number))
         for offset in generator.sample(range(len(disk.versions[number])), 10):
             size, path = generator.randrange(50_000), str(disk.path / disk.get_reference(number).key)
             assert read_object_range(path, offset, size) == disk.versions[number][offset : offset + size]
+    assert not any(map(disk.holds_row, erased_rows))
     # The literals grow until a whole file starts again.
     whole_position = sizes.index(max(sizes))
     assert sizes[0] < 20_000 and sizes[whole_position] > 590_000 and sizes[whole_position + 1] < 50_000
-    assert disk.restart() == {disk.get_reference(15).key: len(disk.versions[15])}
-    await disk.delete_versions(15)
+    assert disk.restart() == {disk.get_reference(45).key: len(disk.versions[45])}
+    await disk.delete_versions(45)
     assert not list(list_files(disk.path))
 
 

@@ -6,8 +6,10 @@ from numba import int64, uint64
 
 from expunge.data.kernels.siphash import READONLY_BYTES, load_word, track_siphash
 
-# The old file is indexed at this interval, so a shared run of about this size or more is found.
+# The old file is indexed at this interval, so a run is found within this many of its positions.
 _ANCHOR_INTERVAL = 128
+# After twice that many positions without a run, as in a compressed column, this many are skipped.
+_SKIPPED_BYTES = 1024
 _ANCHOR_BYTES = 16
 _MIN_COPY_BYTES = 96
 
@@ -28,7 +30,7 @@ def find_copies(old: np.ndarray, new: np.ndarray) -> np.ndarray:
     for position in range(_ANCHOR_INTERVAL, len(old) - _ANCHOR_BYTES, _ANCHOR_INTERVAL):
         anchors[_hash_anchor(old, position, len(anchors))] = position
     copies = np.empty((len(new) // _MIN_COPY_BYTES, 3), np.int64)
-    count = position = previous_end = 0
+    count = position = previous_end = miss_count = 0
     while position + _ANCHOR_BYTES <= len(new):
         anchor = int64(anchors[_hash_anchor(new, position, len(anchors))])
         if anchor:
@@ -40,6 +42,7 @@ def find_copies(old: np.ndarray, new: np.ndarray) -> np.ndarray:
                 start -= 1
             if end > position and end - start >= _MIN_COPY_BYTES:
                 copies[count, 0], copies[count, 1], copies[count, 2] = start, start + shift, end - start
-                count, position, previous_end = count + 1, end - 1, end
-        position += 1
+                count, position, previous_end, miss_count = count + 1, end - 1, end, 0
+        miss_count += 1
+        position += 1 if miss_count % (2 * _ANCHOR_INTERVAL) else _SKIPPED_BYTES
     return copies[:count]

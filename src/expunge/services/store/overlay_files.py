@@ -9,9 +9,9 @@ The caller excludes the other calls for a directory, and the deletion of its fil
 
 import contextlib
 import ctypes
-import itertools
 import os
 import sys
+from bisect import bisect_left, bisect_right
 from collections.abc import Iterator
 
 from expunge.storage.disk.durability import (
@@ -19,7 +19,6 @@ from expunge.storage.disk.durability import (
     Pacing,
     get_deletion_cost,
     replace_files,
-    sync_descriptor,
     sync_path,
 )
 from expunge.storage.objects.overlays import (
@@ -35,10 +34,8 @@ from expunge.storage.objects.protocol import ObjectPatch
 
 # A hole of whole pages writes no data.
 _PAGE_BYTES = 4096
-# The hole after a shorter run costs more than writing the run again.
-MIN_RUN_BYTES = 16 * 1024
 # Each purge writes the earlier literals again. Beyond this share, a whole file makes the later purges cheaper.
-MAX_LITERAL_SHARE = 1 / 3
+MAX_LITERAL_SHARE = 0.4
 # FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE
 _PUNCH_HOLE_MODE = 3
 _libc = ctypes.CDLL(None)
@@ -46,15 +43,16 @@ _libc = ctypes.CDLL(None)
 
 def _select_runs(copies: list[Run], base_runs: list[Run]) -> list[Run]:
     """Return the whole pages of a base within `copies` of the predecessor, which has `base_runs` in that base."""
-    runs, position = list[Run](), 0
-    for copy, base_run in itertools.product(copies, base_runs):
-        shift = base_run.file_offset - base_run.offset
-        start = max(copy.file_offset, base_run.offset) + shift
-        end = min(copy.file_offset + copy.size, base_run.offset + base_run.size) + shift
-        start, end = max(position, start + -start % _PAGE_BYTES), end - end % _PAGE_BYTES
-        if end - start >= MIN_RUN_BYTES:
-            runs.append(Run(copy.offset + start - shift - copy.file_offset, start, end - start))
-            position = end
+    runs, position, base_ends = list[Run](), 0, [run.offset + run.size for run in base_runs]
+    for offset, source, size in copies:
+        for base_run in base_runs[bisect_right(base_ends, source) : bisect_left(base_ends, source + size) + 1]:
+            shift = base_run.file_offset - base_run.offset
+            start = max(source, base_run.offset) + shift
+            end = min(source + size, base_run.offset + base_run.size) + shift
+            start, end = max(position, start + -start % _PAGE_BYTES), end - end % _PAGE_BYTES
+            if start < end:
+                runs.append(Run(offset + start - shift - source, start, end - start))
+                position = end
     return runs[:MAX_RUN_COUNT]
 
 
@@ -70,11 +68,7 @@ def link_base(path: str, data: bytes | memoryview, patch: ObjectPatch) -> bytes 
     with contextlib.suppress(OSError):
         for name in map(os.path.basename, patch.base_keys):
             size, overlay = read_layout(f"{directory}/{name}")
-            copies = [
-                Run(offset, start - patch_offset, count)
-                for offset, start, count in patch.copies
-                if count >= MIN_RUN_BYTES
-            ]
+            copies = [Run(offset, source - patch_offset, count) for offset, source, count in patch.copies]
             runs = _select_runs(copies, overlay.runs if overlay else [Run(0, 0, size)])
             if sum(run.size for run in runs) > (1 - MAX_LITERAL_SHARE) * len(data):
                 # P8: this fails for a base that is not trimmed, which holds bytes of a still older object.
@@ -89,7 +83,7 @@ def link_base(path: str, data: bytes | memoryview, patch: ObjectPatch) -> bytes 
 
 def trim_bases(directory: str, pacing: Pacing) -> None:
     """Durably delete the bases that have no overlay, and trim those that have no predecessor."""
-    names, has_changed = set(os.listdir(directory)), False
+    names, has_changed, punched_paths = set(os.listdir(directory)), False, dict[str, str]()
     bases = [name.partition(BASE_SEPARATOR)[::2] for name in names if BASE_SEPARATOR in name]
     # The deletions come first, because they can leave another base with a single link.
     for name, predecessor_name in sorted(bases, key=lambda base: base[0] in names):
@@ -102,10 +96,16 @@ def trim_bases(directory: str, pacing: Pacing) -> None:
             with pacing.pace_step(get_deletion_cost(os.stat(base_path).st_size)):
                 os.unlink(base_path)
         elif _punch_holes(base_path, overlay.runs, pacing):
-            os.replace(base_path, get_base_path(path))
+            punched_paths[base_path] = get_base_path(path)
         else:
             replace_files({get_base_path(path): _copy_runs(base_path, overlay.runs)}, should_sync=True, pacing=pacing)
             os.unlink(base_path)
+    # With a journal, the first of these syncs commits all the holes.
+    for base_path in punched_paths:
+        with pacing.pace_step(0):
+            sync_path(base_path)
+    for base_path, trimmed_path in punched_paths.items():
+        os.replace(base_path, trimmed_path)
     if has_changed:
         with pacing.pace_step(SYNC_COST_BYTES):
             sync_path(directory)
@@ -121,17 +121,13 @@ def _iterate_gaps(runs: list[Run], file_size: int) -> Iterator[tuple[int, int]]:
 
 
 def _punch_holes(base_path: str, runs: list[Run], pacing: Pacing) -> bool:
-    """Durably free all of a base except `runs`. Return False if it has another link, or the file system cannot."""
+    """Free all of a base except `runs`. Return False if it has another link, or the file system cannot."""
     with open_descriptor(base_path, os.O_WRONLY) as descriptor:
         status = os.fstat(descriptor)
         if status.st_nlink != 1:
             return False
-        gaps = list(_iterate_gaps(runs, status.st_size))
         with pacing.pace_step(get_deletion_cost(status.st_size) + SYNC_COST_BYTES):
-            if not all(punch_hole(descriptor, *gap) for gap in gaps):
-                return False
-            sync_descriptor(descriptor)
-    return True
+            return all(punch_hole(descriptor, *gap) for gap in _iterate_gaps(runs, status.st_size))
 
 
 def punch_hole(descriptor: int, offset: int, size: int) -> bool:

@@ -55,7 +55,9 @@ class SegmentPatcher:
             bases = [bases[index] for index in np.flatnonzero(is_shared)]
         if not bases:
             return ObjectPatch([], [], bytes(data))
-        old_data = np.frombuffer(b"".join([base.data for base in bases]), np.uint8)
+        old_data = np.frombuffer(
+            bases[0].data if len(bases) == 1 else b"".join([base.data for base in bases]), np.uint8
+        )
         copies = find_copies(old_data, np.frombuffer(data, np.uint8)).tolist()
         starts, ends = [0, *(offset + size for offset, _, size in copies)], [*(copy[0] for copy in copies), len(data)]
         literals = b"".join(data[start:end] for start, end in zip(starts, ends, strict=True))
