@@ -10,7 +10,6 @@ import os
 import tempfile
 import time
 from collections import Counter
-from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
