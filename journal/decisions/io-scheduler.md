@@ -60,3 +60,11 @@ whatever the earlier peak. The curve now starts from at least 1 MiB/s, and a sim
 
 Partial copies of live batches are small, and are written unsynced. A trainer reads its node's segments directly, since they are
 normally in the page cache; after a restart those reads compete with the commits.
+
+## A starved CPU is not a congested disk
+
+On [63 machines](wide-runs.md), one node lost 38% of its CPU time to its host. Its store wrote 4 MB/s on a disk that was idle 85% of the time, and every purge of the cluster waited for it
+for over 200 s. A probe's time includes the wake-ups of its thread, so each looked like congestion, at any rate. The probing thread also sleeps between probes, and the time by which those sleeps end late is the same
+delay without a disk. A probe now shows congestion only beyond four times the longest of the last 16 such delays. On a busy CPU, real congestion is therefore noticed later.
+
+With a simulated disk of 125 MB/s, on one CPU beside three busy processes and a thread that holds the GIL, four periods of 6 s gave 52, 35, 31 and 27 MB/s before, and 115, 88, 77 and 103 MB/s after. One run each.

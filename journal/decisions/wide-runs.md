@@ -6,3 +6,34 @@
 that only add records. Trees for fences, paced ingest jobs and cached replies have since landed on that guess. `fleet` has no sums and no data, and on one machine 63 real nodes share their
 CPUs and have no links. So only separate machines can say **in which stage an acknowledgment and a wave now spend their time at 63 nodes**. The smallest cluster that compares with
 the released figures is `wide` itself. The run is also the first use of several drivers, on which `large` depends.
+
+## The first run: not a valid result
+
+56239914, five drivers, TLS except to the bucket, capped disks. It cost 59 core-hours, 20 of them before the first request: the nodes refused a bucket without TLS, which my trial on loopback could not show.
+**I restarted one store by hand, and stopped the run in its second purge**, so there was no uniform wave, no comparison of scores and no audit. In the first wave's period, one prediction had no 200 within 1 s.
+
+| | |
+|---|---|
+| Import of 300 million records, until trained | 127 s |
+| One erasure acknowledged, p50: quiet; in the wave | 0.90 s; 3.4 s |
+| Recovery, new accounts | **10.8 s**, against 8.4 s for the worst shape of 0.7.0 |
+| Recovery, adjacent accounts | About 8.3 s, as the sum of its stages |
+
+| Mean, ms | ledger | enforcement | commit | load | leases | report | slot | job | publication | serving |
+|---|---|---|---|---|---|---|---|---|---|---|
+| One erasure in the ordinary day (two samples) | 33 | 0 | 29 | 64 | 324 | 35 | 0 | 318 | 119 | 77 |
+| One erasure, from the wave until its purge | 168 | 1 | 62 | 379 | 1,195 | 468 | 27 | 491 | 150 | 535 |
+| New accounts | 215 | 4,778 | 239 | 4,044 | 1,261 | 215 | 2,447 | 1,182 | 1,149 | 4,344 |
+| Adjacent accounts | 183 | 5,706 | 71 | 1,492 | 725 | 97 | 3,801 | 775 | 1,129 | 1,592 |
+
+**The guess was at most half right.** A fence now loads in 64 ms. But among 63 shared machines, two to four always lose 25 to 40% of their CPU time to their hosts, and everything waits for those:
+
+1. **An acknowledgment waits for the slowest predictor**, in the stage `leases`.
+2. **A lasting overload.** One store fell behind during the import, and its accept queue filled. It then took 60 connections a second, each of which had waited 17 s, while its client had given up after 3 s and dialed again.
+   It spent 51% of its time on handshakes for closed connections, never swept, and so blocked every purge until I restarted it.
+3. **Another store took its starved CPU for a congested disk**, and blocked the second purge ([entry](io-scheduler.md#a-starved-cpu-is-not-a-congested-disk)).
+4. **Short jobs are bound by latency.** New accounts need almost no training, and still waited 2.4 s for a slot. Under 170 ingest jobs a second, a trainer used 6% of a CPU while the leader counted 20 to 50 of 138 slots busy.
+   In the trainer, 40% of such a job is the wait for its durable writes.
+5. **A node of two cores is 65% busy before the wave**: the predictor 20% of a core, the store 15 to 40%, the reducer 13%, and the tunnel 28%. Trainers run at nice 19, and get almost nothing on a starved node.
+
+The leader used 54% of a core, spread over iterations (18%), replies (12%), commits (9%), the status (8%) and TLS handshakes (4%).

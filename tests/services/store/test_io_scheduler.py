@@ -7,7 +7,7 @@ import threading
 import pytest
 
 from expunge.services.store import io_scheduler
-from expunge.services.store.io_scheduler import CLASS_WEIGHTS, IoScheduler, RateController
+from expunge.services.store.io_scheduler import CLASS_WEIGHTS, IoScheduler, RateController, is_probe_congested
 from expunge.storage.objects.io_classes import IoClass
 from tests.support.waiting import wait_until_async
 
@@ -123,3 +123,11 @@ def test_rate_recovers_from_a_stall_although_only_some_windows_have_late_probes(
         is_congested = index * congested_window_count % 10 < congested_window_count
         controller.record_window(min(controller.bytes_per_second, 125e6), WINDOW_SECONDS, is_congested)
     assert controller.bytes_per_second > 35e6
+
+
+@pytest.mark.parametrize(
+    ("seconds", "scheduling_delay", "expected"),
+    [(0.01, 0.0001, False), (0.05, 0.0001, True), (0.05, 0.02, False), (0.3, 0.02, True)],
+)
+def test_probe_that_waited_for_the_cpu_shows_no_congestion(seconds, scheduling_delay, expected):
+    assert is_probe_congested(seconds, 0.001, [0.0001, scheduling_delay]) == expected

@@ -16,7 +16,7 @@ import os
 import threading
 import time
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
 
@@ -36,6 +36,9 @@ _PROBE_INTERVAL_SECONDS = 0.025
 _PROBE_DATA = bytes(4096)
 # A probe shows congestion if it takes this much longer than twice the fastest one. Waits for the GIL are shorter.
 _CONGESTION_MARGIN_SECONDS = 0.015
+# A synced write wakes threads about this many times, so on a starved CPU it is late by as many scheduling delays.
+_WAKE_UPS_PER_PROBE = 4
+_SCHEDULING_SAMPLE_COUNT = 16
 # A window is congested if such probes took this share of it. A busy process alone causes one now and then.
 _CONGESTED_TIME_SHARE = 0.1
 # The rate changes after this much time in which a step was waiting or running.
@@ -112,6 +115,12 @@ class RateController:
         self._unsaturated_congestion_seconds += seconds
         if self._unsaturated_congestion_seconds > self.UNSATURATED_CONGESTION_SECONDS:
             self._capacity = min(self._best_throughput, max(self._capacity, throughput) * self.MIN_GROWTH_FACTOR)
+
+
+def is_probe_congested(seconds: float, idle_seconds: float, scheduling_delays: Iterable[float]) -> bool:
+    """`scheduling_delays` are the times by which recent sleeps of the probing thread ended late."""
+    margin_seconds = max(_CONGESTION_MARGIN_SECONDS, _WAKE_UPS_PER_PROBE * max(scheduling_delays))
+    return seconds > 2 * idle_seconds + margin_seconds
 
 
 class IoScheduler:
@@ -217,9 +226,12 @@ class IoScheduler:
         """Probe only while steps are active, so that an idle node writes nothing."""
         idle_seconds = min(self._time_probe() for _ in range(3))
         congested_seconds = 0.0
+        scheduling_delays: deque[float] = deque(maxlen=_SCHEDULING_SAMPLE_COUNT)
         while self._is_paced:
             self._is_active.wait()
+            wake_time = time.monotonic() + _PROBE_INTERVAL_SECONDS
             time.sleep(_PROBE_INTERVAL_SECONDS)
+            scheduling_delays.append(time.monotonic() - wake_time)
             with self._condition:
                 if not self._active_count:
                     if self._is_paced:
@@ -227,7 +239,7 @@ class IoScheduler:
                     continue
             if math.isfinite(seconds := self._time_probe()):
                 idle_seconds = min(idle_seconds, seconds)
-                if seconds > 2 * idle_seconds + _CONGESTION_MARGIN_SECONDS:
+                if is_probe_congested(seconds, idle_seconds, scheduling_delays):
                     congested_seconds += seconds
             with self._condition:
                 self._count_active_steps(0)
