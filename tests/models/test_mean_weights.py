@@ -1,6 +1,9 @@
 """The aggregation `mean_weights`, and the base that a model gets."""
 
 import contextlib
+import importlib.util
+import subprocess
+import sys
 
 import numpy as np
 import pytest
@@ -12,6 +15,7 @@ from expunge.models import bases
 from expunge.models.base import pack_texts
 from expunge.models.ensemble import create_ensemble
 from expunge.models.file_digests import compute_path_digest
+from expunge.models.fingerprints import compute_fingerprint
 from expunge.models.registry import find_model_version, load_model
 from expunge.models.validation import find_weights_error
 from expunge.storage import base_files
@@ -87,3 +91,23 @@ def test_invalid_copy_never_gets_the_name_of_a_base(tmp_path, parts):
         for data in parts:
             writer.add_part(data)
     assert list(tmp_path.rglob("*")) == [tmp_path / "store"]
+
+
+def test_slot_that_cannot_train_has_no_fingerprint(specification, monkeypatch):
+    model = load_model(specification)
+    monkeypatch.setattr(model, "train_slice", lambda *arguments: 1 / 0)
+    with pytest.raises(ZeroDivisionError):
+        compute_fingerprint(specification, model, "training")
+
+
+def test_transformer_without_its_library_names_the_extra(monkeypatch):
+    monkeypatch.setattr(importlib.util, "find_spec", lambda name: None)
+    with pytest.raises(InvalidInputError, match=r"expunge\[torch\]"):
+        find_model_version(TrainingSpecification(ENSEMBLE, ModelConfig("transformer", {"base": "owner/name"})))
+
+
+def test_roles_import_nothing_of_the_extra():
+    roles = ("controller", "gateway", "predictor", "reducer", "store", "trainer", "worker")
+    imports = ", ".join(["sys", "expunge.cluster.supervisor", *(f"expunge.services.{role}.server" for role in roles)])
+    code = f"import {imports}; assert not {{'torch', 'tokenizers', 'huggingface_hub'}} & set(sys.modules)"
+    subprocess.run([sys.executable, "-c", code], check=True)

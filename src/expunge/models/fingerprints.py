@@ -28,6 +28,7 @@ from expunge.models.base import (
     has_mean_weights,
     pack_texts,
 )
+from expunge.models.context import takes_context
 from expunge.models.file_digests import compute_path_digest, list_files
 from expunge.models.registry import describe_environment
 from expunge.models.weights import compute_weights_digest, decode_weights, list_encoded_parts
@@ -133,6 +134,8 @@ def _compute_state_digest(specification: TrainingSpecification, model: Model) ->
     try:
         model.train_slice(state, _create_probe_inputs(specification.ensemble), labels)
     except Exception:
+        if takes_context(model):  # A fault of this slot's device must not become the pin of all slots.
+            raise
         return blake3(compute_weights_digest(state)).digest()
     return compute_weights_digest(state)
 

@@ -1,6 +1,7 @@
 """Resolves `[model] name` to a model, and identifies what it computes and where."""
 
 import importlib.metadata
+import importlib.util
 import pkgutil
 import platform
 import re
@@ -103,6 +104,8 @@ def _check_context_keys(model: ModelConfig, model_class: Any) -> None:
             'model "transformer" needs model.options.base: a directory, or a hub name such as'
             ' "sentence-transformers/all-MiniLM-L6-v2"'
         )
+    if model.name == TRANSFORMER_NAME and importlib.util.find_spec("tokenizers") is None:
+        raise InvalidInputError('model "transformer" needs the extra expunge[torch], or only its package tokenizers')
     if model.base_digest and not has_base:
         raise InvalidInputError(f"model.base_digest is set, but Expunge loads no base for model {model.name!r}")
     if takes_context(model_class) and not isinstance(getattr(model_class, "version", None), str):

@@ -83,7 +83,9 @@ class BackupRoutes:
     async def back_up_base(self, request: Request) -> Response:
         """Return an archive of the pretrained base with this SHA-256."""
         digest = request.path_params["digest"]
-        if digest not in list_base_digests((await self._context.fetch_catalog()).ensembles):
+        # The backup's catalog may have an ensemble that was deleted since. The nodes still have its base.
+        stored_names = [path.name for path in get_base_store(self._context.settings.node_directory).glob("?" * 64)]
+        if digest not in (*stored_names, *list_base_digests((await self._context.fetch_catalog()).ensembles)):
             raise NotFoundError("no ensemble has a base with this digest")
         producer = functools.partial(self._copy_base, digest)
         return StreamingResponse(self._stream_archive(producer), media_type=ARCHIVE_CONTENT_TYPE)
