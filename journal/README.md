@@ -111,6 +111,7 @@ before the split into subpackages.
 
 ## Serving
 
+- [The SDK prefers near predictors](decisions/near-predictors.md)
 - [The predictor's HTTP path](decisions/predictor-http.md)
 - [The predictor's lease and version loading](decisions/predictor-lease.md)
 - [Requests without a token: version checks](decisions/version-checks.md)

@@ -67,6 +67,7 @@ class FakeServer:
         self.replies: list[web.StreamResponse] = []
         self.requests: list[ReceivedRequest] = []
         self.is_frozen = False
+        self.round_trip_seconds = 0
         self.url = ""
         self._server = RawTestServer(self._handle_request)
 
@@ -83,6 +84,8 @@ class FakeServer:
         self.requests.append(received)
         if self.is_frozen:
             await asyncio.Event().wait()
+        if self.round_trip_seconds:
+            await asyncio.sleep(self.round_trip_seconds)
         if request.path == "/health/live":
             return create_reply({})
         tokens = (TOKEN, derive_prediction_token(TOKEN)) if request.path == "/v1/predict" else (TOKEN,)

@@ -13,6 +13,7 @@ from expunge.catalog import MAX_ENSEMBLE_COUNT
 from expunge.client.endpoints import EndpointPool
 from expunge.client.failover import FailoverCall, RetryPolicy
 from expunge.client.gateways import Gateways
+from expunge.client.round_trips import RoundTripMeter
 from expunge.client.session import JSON_HEADERS, HttpRequest, HttpSession, decode_reply
 from expunge.errors import ExpungeError, UnavailableError
 
@@ -52,6 +53,7 @@ class Predictors:
         self._session = session
         self._gateways = gateways
         self._pool = EndpointPool("predictor", urls, random.getrandbits(16))
+        self._round_trips = RoundTripMeter(self._pool, session.send_probe)
         # Any other URL may be a worker's or be forwarded to one, so it never gets the client's own token.
         self._node_urls: set[str] = set()
         # By ensemble and the bit length of the body's size: a slow model or a large batch is slow on every predictor,
@@ -112,8 +114,12 @@ class Predictors:
             authorization = self._session.prediction_authorization
             request = request._replace(headers={**request.headers, "Authorization": authorization})
         start_time = time.monotonic()
-        reply = await self._session.send(request, base_url)
-        latency_seconds = time.monotonic() - start_time
+        reply = None
+        try:
+            reply = await self._session.send(request, base_url)
+        finally:
+            latency_seconds = time.monotonic() - start_time
+            self._round_trips.record_attempt(base_url, latency_seconds, has_reply=reply is not None)
         mean_seconds = self._mean_latency_seconds.get(latency_key, latency_seconds)
         self._mean_latency_seconds[latency_key] = mean_seconds + LATENCY_SMOOTHING * (latency_seconds - mean_seconds)
         return reply
@@ -148,6 +154,7 @@ class Predictors:
                 await self._refresh_urls()
 
     async def close(self) -> None:
+        await self._round_trips.close()
         if self._refresh_task is not None:
             self._refresh_task.cancel()
             await asyncio.wait((self._refresh_task,))
