@@ -5,6 +5,7 @@ import pytest
 
 from expunge.config import EnsembleConfig
 from expunge.models.base import Targets, pack_texts
+from expunge.models.transformer.kernels.optimizer import ADAPTER_STEP_FACTOR, SCRATCH_MATRIX_COUNT, update_adapter
 from tests.support.tiny_encoders import create_texts, create_transformer, write_tiny_encoder
 
 torch = pytest.importorskip("torch")
@@ -23,9 +24,9 @@ def compute_reference_logits(encoder, model, parameters, texts):
     layout, batch = model._layout, model._create_batch(pack_texts(texts))
     *adapters, head = layout.split_parameters(parameters)
     for modules, signs, adapter in zip(list_dense_modules(encoder), layout.signs, adapters, strict=True):
-        matrix = torch.tensor(signs)[:, None] * adapter[:-1].repeat(len(signs) // layout.rank, 1)
-        for module, part, bias in zip(modules, matrix.chunk(len(modules), 1), adapter[-1].chunk(len(modules))):  # noqa: B905
-            module.register_forward_hook(lambda _, inputs, output, w=part, b=bias: output + inputs[0] @ w + b)
+        matrix = torch.tensor(signs)[:, None] * adapter.repeat(len(signs) // layout.rank, 1)
+        for module, part in zip(modules, matrix.chunk(len(modules), 1), strict=True):
+            module.register_forward_hook(lambda _, inputs, output, part=part: output + inputs[0] @ part)
     token_lists = np.split(batch.token_ids, batch.offsets[1:-1])
     pooled = torch.cat([encoder(torch.tensor(ids)[None].long()).last_hidden_state.mean(1) for ids in token_lists])
     return torch.hstack([pooled, torch.tensor(batch.features)]) @ (torch.tensor(layout.initial_head) + head).T
@@ -56,9 +57,22 @@ def test_logits_and_gradients_match_hugging_face(tmp_path, model_type, dtype):
         expected_logits, labels, weights * (labels >= 0), reduction="sum"
     ).backward()
     logits = model.compute_logits(model.export_weights(state), pack_texts(texts))
-    model.train_slice(state, pack_texts(texts), targets)
+    model._trainer.train_steps(state, [(model._create_batch(pack_texts(texts), targets), 0.01)])
 
     assert compute_relative_error(logits, expected_logits.detach().numpy()) < 0.03
-    # After one step, Adam's mean is a tenth of the gradient.
+    # After one step, the moving average is a tenth of the gradient.
     gradients, expected = map(model._layout.split_parameters, (10 * state["means"], parameters.grad.numpy()))
     assert max(map(compute_relative_error, gradients, expected)) < 0.06
+
+
+@pytest.mark.parametrize("scale", [1e-4, 1, 1e8])
+def test_adapter_update_has_equal_singular_values(scale):
+    generator, rank, width = np.random.default_rng(0), 32, 192
+    left, _, right = np.linalg.svd(generator.normal(size=(rank, width)), full_matrices=False)
+    gradient = np.float32(scale * left * np.geomspace(1, 0.02, rank) @ right)
+    adapter, means = np.zeros((2, rank, width), np.float32)
+    scratch = np.zeros((width, rank), np.float32), np.zeros((SCRATCH_MATRIX_COUNT, rank, rank), np.float32)
+    update_adapter(adapter, means, gradient, *scratch, 1 / (ADAPTER_STEP_FACTOR * width**0.5))
+    singular_values = left.T @ -adapter @ right.T
+    assert np.allclose(singular_values, np.diag(np.diag(singular_values)), atol=0.01)
+    assert np.allclose(np.diag(singular_values), 0.95, atol=0.3)

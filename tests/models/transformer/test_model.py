@@ -30,7 +30,7 @@ assert "torch" not in sys.modules
 print(compute_weights_digest(state | {"logits": logits}).hex())
 """
 # If a change alters this after a release, raise the model's `version`: stored checkpoints no longer apply.
-EXPECTED_DIGEST = "992a4c5114f1f217a715cfb5c4ad81d9c0f3d4bbd43c482ee4bb25e8e078d80e"
+EXPECTED_DIGEST = "e7ffb8b0fd59f7830dfde5ac79ab0ad300c3d9334127411243461a3bde382b42"
 
 
 def train_texts(model, texts, labels, state=None):

@@ -7,12 +7,11 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from expunge.models.base import UNKNOWN_LABEL, Array, Labels, Targets, Texts, TextsWithFeatures, clamp_features
-from expunge.models.transformer.adapters import derive_random_bytes
+from expunge.models.transformer.adapters import FEATURE_SCALE, derive_random_bytes
 
 # A text is cut to this many bytes for each token before it is tokenized, which bounds the tokenizer's time.
 MAX_BYTES_PER_TOKEN = 32
 _FEATURE_WIDTH_MULTIPLE = 16
-_FEATURE_SCALE = 4.0
 
 
 class Batch(NamedTuple):
@@ -76,7 +75,7 @@ def create_batch(
     offsets = np.cumsum([0, *map(len, token_lists)])
     feature_count = 0 if isinstance(inputs, Texts) else inputs.features.shape[1]
     features = np.zeros((len(starts), get_feature_width(feature_count)), np.float32)
-    features[:, 0] = _FEATURE_SCALE
+    features[:, 0] = 1
     if isinstance(inputs, TextsWithFeatures):
         features[:, 1] = inputs.has_features
         features[:, 2 : 2 + feature_count] = _compress_features(inputs.features)
@@ -87,7 +86,7 @@ def create_batch(
     loss_weights = (labels.labels != UNKNOWN_LABEL) * labels.record_weights[:, np.newaxis]
     token_ids = np.fromiter(chain.from_iterable(token_lists), np.int32, offsets[-1])
     targets = np.ascontiguousarray(labels.labels, np.float32)
-    return Batch(token_ids, offsets, features, targets, np.ascontiguousarray(loss_weights, np.float32))
+    return Batch(token_ids, offsets, FEATURE_SCALE * features, targets, np.ascontiguousarray(loss_weights, np.float32))
 
 
 def list_steps(blocks: Iterable[Batch], step_token_count: int, pass_count: int, seed: int) -> Iterator[Batch]:

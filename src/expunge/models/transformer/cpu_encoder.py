@@ -8,27 +8,27 @@ import numpy as np
 from expunge.models.base import Array
 from expunge.models.kernels.lanes import LANE_COUNT
 from expunge.models.transformer.adapters import AdapterLayout
+from expunge.models.transformer.arena import Arena, allocate_floats
 from expunge.models.transformer.batches import Batch
-from expunge.models.transformer.kernels import SLACK_ROW_COUNT, attention, folding, head, normalization, products
+from expunge.models.transformer.kernels import (
+    SLACK_ROW_COUNT,
+    adapter_gradients,
+    attention,
+    folding,
+    head,
+    normalization,
+    products,
+)
 from expunge.models.transformer.pretrained import MATRICES_PER_LAYER, Dense, PretrainedEncoder, convert_floats
 
 # Part of the model's version: a step's gradient is the sum of its chunks' gradients, in order.
 CHUNK_TOKEN_COUNT = 256
-_CACHE_LINE_SIZE = 64
 _NO_ROWS = np.zeros((0, 0), np.float32)
-
-
-def allocate_array(*shape: int, dtype: type = np.float32) -> Array:
-    """Return zeros that start at a cache line, since a vector that spans two lines costs two accesses."""
-    size = int(np.prod(shape)) * np.dtype(dtype).itemsize
-    memory = np.zeros(size + _CACHE_LINE_SIZE, np.uint8)
-    start = -memory.ctypes.data % _CACHE_LINE_SIZE
-    return memory[start : start + size].view(dtype).reshape(shape)
 
 
 @functools.lru_cache(maxsize=4)
 def _read_strips(encoder: PretrainedEncoder) -> list[Dense]:
-    result = []
+    result, allocate_array = [], Arena().allocate_array
     for matrix, biases in map(encoder.read_dense, range(len(encoder.config.list_matrix_shapes()))):
         strips = folding.arrange_strips(matrix)
         result.append(Dense(allocate_array(*strips.shape), biases))
@@ -41,27 +41,26 @@ class PackedMatrix(NamedTuple):
     column_terms: Array
 
 
-def _allocate_matrix(depth: int, width: int) -> PackedMatrix:
-    return PackedMatrix(allocate_array(depth * width, dtype=np.int8), allocate_array(3, width))
-
-
 class FoldedEncoder:
     """The pretrained matrices plus the adapters, in int8. Training folds for each step, serving for each version."""
 
-    def __init__(self, encoder: PretrainedEncoder, layout: AdapterLayout, parameters: Array, trains: bool) -> None:
-        """Call `fold_matrix` for each matrix before use, and after each change of `parameters`."""
-        self._strips, self._layout = _read_strips(encoder), layout
-        *self._adapters, self._head_difference = layout.split_parameters(parameters)
-        shapes = encoder.config.list_matrix_shapes()
-        self.matrices = [_allocate_matrix(depth, width) for depth, width in shapes]
-        self.transposed_matrices = [_allocate_matrix(width, depth) for depth, width in shapes if trains]
+    def __init__(self, encoder: PretrainedEncoder, layout: AdapterLayout, trains: bool) -> None:
+        self._strips, self._layout, self.head = _read_strips(encoder), layout, layout.initial_head
+        shapes, arena = encoder.config.list_matrix_shapes(), Arena()
 
-    def get_head(self) -> Array:
-        return np.asarray(self._layout.initial_head + self._head_difference)
+        def allocate_matrix(depth: int, width: int) -> PackedMatrix:
+            return PackedMatrix(arena.allocate_array(depth * width, dtype=np.int8), arena.allocate_array(3, width))
 
-    def fold_matrix(self, index: int) -> None:
-        signs, adapter, matrix = self._layout.signs[index], self._adapters[index], self.matrices[index]
-        scratch = allocate_array((len(signs) + len(adapter)) * LANE_COUNT)
+        self.matrices = [allocate_matrix(depth, width) for depth, width in shapes]
+        self.transposed_matrices = [allocate_matrix(width, depth) for depth, width in shapes if trains]
+
+    def fold_parameters(self, index: int, adapter: Array) -> None:
+        """Call this before use with each result of `split_parameters`, of which the last is the head's."""
+        if index == len(self.matrices):
+            self.head = self._layout.initial_head + adapter
+            return
+        signs, matrix = self._layout.signs[index], self.matrices[index]
+        scratch = allocate_floats((len(signs) + len(adapter)) * LANE_COUNT)
         folding.fold_matrix(*self._strips[index], signs, adapter, scratch, *matrix)
         if self.transposed_matrices:
             folding.transpose_matrix(matrix.packed, *self.transposed_matrices[index])
@@ -78,13 +77,44 @@ class _LayerActivations(NamedTuple):
     factors: Array
 
 
+class _GradientFactors(NamedTuple):
+    """The quantized projections and gradients of one matrix."""
+
+    quantized: Array
+    row_terms: Array
+    packed: Array
+    column_terms: Array
+
+
+def _get_row_capacity(max_token_count: int) -> int:
+    return max(CHUNK_TOKEN_COUNT, max_token_count) + SLACK_ROW_COUNT
+
+
+class ChunkGradients:
+    """A chunk's gradient, in factors. They are multiplied one matrix at a time, whose sum then stays in the cache."""
+
+    def __init__(self, encoder: PretrainedEncoder, layout: AdapterLayout, max_token_count: int) -> None:
+        allocate_array, capacity = Arena().allocate_array, _get_row_capacity(max_token_count)
+        self.row_count = 0
+        self.head = allocate_array(*layout.initial_head.shape)
+        self.factors = [
+            _GradientFactors(
+                allocate_array(capacity * layout.rank, dtype=np.uint8),
+                allocate_array(layout.rank + SLACK_ROW_COUNT, 2),
+                allocate_array(capacity * width, dtype=np.int8),
+                allocate_array(2, width),
+            )
+            for _, width in encoder.config.list_matrix_shapes()
+        ]
+
+
 class ChunkProcessor:
     """Owns the buffers for one chunk, so one thread may use it at a time."""
 
     def __init__(self, encoder: PretrainedEncoder, layout: AdapterLayout, max_token_count: int, trains: bool) -> None:
         self._encoder, self._layout, config = encoder, layout, encoder.config
-        self._row_count = 0
-        capacity = max(CHUNK_TOKEN_COUNT, max_token_count) + SLACK_ROW_COUNT
+        allocate_array = Arena().allocate_array
+        capacity = _get_row_capacity(max_token_count)
         size, max_width = config.hidden_size, max(3 * config.hidden_size, config.intermediate_size)
 
         def allocate_layer() -> _LayerActivations:
@@ -108,7 +138,7 @@ class ChunkProcessor:
 
     def compute_logits(self, folded: FoldedEncoder, chunk: Batch) -> Array:
         """Return float32 of shape (text_count, label_count)."""
-        self._row_count = row_count = len(chunk.token_ids)
+        row_count = len(chunk.token_ids)
         stream, outputs, norms = self._stream, self._outputs, self._encoder.norms
         epsilon = self._encoder.config.layer_norm_eps
 
@@ -135,22 +165,22 @@ class ChunkProcessor:
             apply_matrix(index + 3, layer.gelu_inputs, outputs, applies_gelu=True)
             apply_norm(norms[2 * layer_index + 2], 1)
         self._pooled[: len(chunk.features), stream.shape[1] :] = chunk.features
-        weights = folded.get_head()
-        logits = np.empty((len(chunk.features), len(weights)), np.float32)
-        head.evaluate_head(stream, chunk.offsets, weights, self._pooled, logits)
+        logits = np.empty((len(chunk.features), len(folded.head)), np.float32)
+        head.evaluate_head(stream, chunk.offsets, folded.head, self._pooled, logits)
         return logits
 
-    def compute_gradients(self, folded: FoldedEncoder, chunk: Batch, gradients: Array) -> None:
-        """Write the gradient of the chunk's loss, as if nothing were quantized, in the layout of the parameters."""
+    def compute_gradients(self, folded: FoldedEncoder, chunk: Batch, result: ChunkGradients) -> None:
+        """Differentiate the chunk's loss, as if quantization were the identity."""
         logits = self.compute_logits(folded, chunk)
-        *adapter_gradients, head_gradients = self._layout.split_parameters(gradients)
-        row_count, stream, outputs, norms = self._row_count, self._stream, self._outputs, self._encoder.norms
+        row_count, stream, outputs, norms = len(chunk.token_ids), self._stream, self._outputs, self._encoder.norms
         qkv_gradients, gelu_gradients = self._shared.qkv, self._shared.gelu_inputs
 
         def reverse_matrix(index: int, source: Array, target: Array, gelu_inputs: Array = _NO_ROWS) -> None:
-            gradient, scales = adapter_gradients[index], folded.matrices[index].column_terms[1]
-            products.quantize_gradients(source, row_count, gelu_inputs, scales, gradient[-1], *self._scratch)
-            products.multiply_transposed(layer.projections[index % MATRICES_PER_LAYER], source, row_count, gradient)
+            factors, scales = result.factors[index], folded.matrices[index].column_terms[1]
+            projections, (values, quantized, token_terms) = layer.projections[index % MATRICES_PER_LAYER], self._scratch
+            products.quantize_gradients(source, row_count, gelu_inputs, scales, *self._scratch)
+            adapter_gradients.pack_gradients(quantized, row_count, scales, *factors[2:])
+            adapter_gradients.quantize_projections(projections, token_terms, row_count, values, *factors[:2])
             if index:  # Nothing trains below the first matrix.
                 products.multiply_integers(*self._quantized, row_count, *folded.transposed_matrices[index], target)
 
@@ -158,9 +188,10 @@ class ChunkProcessor:
             saved = layer.standardized[index], layer.factors[index]
             normalization.differentiate_normalization(outputs, stream, row_count, norm, *saved)
 
-        head_gradients[:] = stream[:row_count] = outputs[:row_count] = 0
+        result.row_count = row_count
+        result.head[:] = stream[:row_count] = outputs[:row_count] = 0
         losses = logits, chunk.targets, chunk.loss_weights
-        head.differentiate_head(chunk.offsets, folded.get_head(), self._pooled, *losses, head_gradients, outputs)
+        head.differentiate_head(chunk.offsets, folded.head, self._pooled, *losses, result.head, outputs)
         for layer_index, layer in reversed(list(enumerate(self._layers))):
             index = MATRICES_PER_LAYER * layer_index
             reverse_norm(norms[2 * layer_index + 2], 1)

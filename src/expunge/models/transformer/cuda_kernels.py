@@ -10,7 +10,16 @@ Matrices are contiguous, with one row for each token. Token `i` belongs to the t
 import triton
 import triton.language as tl
 
-LOG2_E = tl.constexpr(1.4426950408889634)
+from expunge.models.transformer.kernels import attention, optimizer
+
+LOG2_E = tl.constexpr(attention.LOG2_E)
+MEAN_DECAY, SQUARE_DECAY = tl.constexpr(optimizer.MEAN_DECAY), tl.constexpr(optimizer.SQUARE_DECAY)
+MIN_SQUARE, ADAPTER_STEP_FACTOR = tl.constexpr(optimizer.MIN_SQUARE), tl.constexpr(optimizer.ADAPTER_STEP_FACTOR)
+ITERATION_COUNT = tl.constexpr(optimizer.ITERATION_COUNT)
+LINEAR, CUBIC, QUINTIC = map(tl.constexpr, optimizer.ITERATION_COEFFICIENTS)
+# Muon's iterations would amplify the rounding of TF32. A GPU takes minutes to compile "ieee", and the interpreter has
+# no "bf16x3".
+_PRECISION = tl.constexpr("ieee" if triton.knobs.runtime.interpret else "bf16x3")
 
 
 @triton.jit
@@ -110,7 +119,7 @@ def differentiate_adapter(
     With APPLIES_GELU, the gradients are first multiplied in place by the slope of GELU at `gelu_inputs`.
     """
     columns, ranks = tl.program_id(0) * COLUMNS + tl.arange(0, COLUMNS), tl.arange(0, RANK)
-    total, bias_total = tl.zeros((COLUMNS, RANK), tl.float32), tl.zeros((ROWS, COLUMNS), tl.float32)
+    total = tl.zeros((COLUMNS, RANK), tl.float32)
     for start in range(tl.program_id(1) * ROWS, row_count, tl.num_programs(1) * ROWS):
         rows = start + tl.arange(0, ROWS)[:, None]
         indexes = rows * WIDTH + columns[None, :]
@@ -121,10 +130,8 @@ def differentiate_adapter(
             values = (values.to(tl.float32) * (gate + saved * density)).to(values.dtype)
             tl.store(gradients + indexes, values)
         total = tl.dot(tl.trans(values), tl.load(projections + rows * RANK + ranks[None, :]), total)
-        bias_total += values.to(tl.float32)
     output = partial_sums + tl.program_id(1).to(tl.int64) * PARAMETER_COUNT
     tl.store(output + ranks[None, :] * WIDTH + columns[:, None], total)
-    tl.store(output + RANK * WIDTH + columns, tl.sum(bias_total, 0))
 
 
 @triton.jit
@@ -293,28 +300,59 @@ def differentiate_head(
 
 
 @triton.jit
-def apply_gradients(
-    state,
+def sum_gradients(
+    parameters,
+    means,
+    head_squares,
     partial_sums,
+    directions,
     step_size,
-    MEAN_DECAY: tl.constexpr,
-    SQUARE_DECAY: tl.constexpr,
-    MIN_SQUARE: tl.constexpr,
+    HEAD_OFFSET: tl.constexpr,
     PARAMETER_COUNT: tl.constexpr,
     PART_COUNT: tl.constexpr,
     COLUMNS: tl.constexpr,
 ):
-    """The rows of `state` are the parameters, and Adam's means and squares."""
+    """Update the means and the head, and write the Nesterov momentum to `directions`."""
     indexes = tl.program_id(0) * COLUMNS + tl.arange(0, COLUMNS)
     mask, gradient = indexes < PARAMETER_COUNT, tl.zeros((COLUMNS,), tl.float32)
-    for part in tl.static_range(PART_COUNT):
+    for part in range(PART_COUNT):
         gradient += tl.load(partial_sums + part * PARAMETER_COUNT + indexes, mask, 0)
-    mean = (tl.load(state + PARAMETER_COUNT + indexes, mask, 0) - gradient) * MEAN_DECAY + gradient
+    mean = (tl.load(means + indexes, mask, 0) - gradient) * MEAN_DECAY + gradient
+    tl.store(means + indexes, mean, mask)
+    tl.store(directions + indexes, (mean - gradient) * MEAN_DECAY + gradient, mask)
+    mask &= indexes >= HEAD_OFFSET
     square = gradient * gradient + MIN_SQUARE
-    square = (tl.load(state + 2 * PARAMETER_COUNT + indexes, mask, 0) - square) * SQUARE_DECAY + square
-    tl.store(state + PARAMETER_COUNT + indexes, mean, mask)
-    tl.store(state + 2 * PARAMETER_COUNT + indexes, square, mask)
-    tl.store(state + indexes, tl.load(state + indexes, mask, 0) - tl.load(step_size) * mean * tl.rsqrt(square), mask)
+    square = (tl.load(head_squares + indexes - HEAD_OFFSET, mask, 0) - square) * SQUARE_DECAY + square
+    tl.store(head_squares + indexes - HEAD_OFFSET, square, mask)
+    update = tl.load(step_size) * mean * tl.rsqrt(square)
+    tl.store(parameters + indexes, tl.load(parameters + indexes, mask, 0) - update, mask)
+
+
+@triton.jit
+def _multiply_precisely(left, right):
+    return tl.dot(left, right, input_precision=_PRECISION)
+
+
+@triton.jit
+def update_adapters(parameters, directions, offsets, step_size, RANK: tl.constexpr, COLUMNS: tl.constexpr):
+    """Apply `optimizer.update_adapter` to the adapter from `offsets[i]` up to `offsets[i + 1]`, for each `i`."""
+    offset = tl.multiple_of(tl.load(offsets + tl.program_id(0)), 64)
+    width, ranks = tl.multiple_of((tl.load(offsets + tl.program_id(0) + 1) - offset) // RANK, 64), tl.arange(0, RANK)
+    indexes = offset + ranks[:, None] * width + tl.arange(0, COLUMNS)[None, :]
+    identity, gram = (ranks[:, None] == ranks[None, :]).to(tl.float32), tl.zeros((RANK, RANK), tl.float32)
+    for start in range(0, width, COLUMNS):
+        block = tl.load(directions + indexes + start)
+        gram += _multiply_precisely(block, tl.trans(block))
+    trace = tl.sum(gram * identity) + MIN_SQUARE
+    gram /= trace
+    transform = identity * (-tl.load(step_size) * ADAPTER_STEP_FACTOR * tl.sqrt(width / trace))
+    for _ in range(ITERATION_COUNT):
+        factor = LINEAR * identity + CUBIC * gram + QUINTIC * _multiply_precisely(gram, gram)
+        transform = _multiply_precisely(factor, transform)
+        gram = _multiply_precisely(_multiply_precisely(factor, gram), factor)
+    for start in range(0, width, COLUMNS):
+        update = _multiply_precisely(transform, tl.load(directions + indexes + start))
+        tl.store(parameters + indexes + start, tl.load(parameters + indexes + start) + update)
 
 
 @triton.jit
@@ -333,7 +371,7 @@ def fold_matrices(
     """Fold the matrix of one kind in each layer. Row DEPTH of `pretrained` and `outputs` holds the biases."""
     layer, rows = tl.program_id(2), tl.program_id(1) * ROWS + tl.arange(0, ROWS)[:, None]
     columns = tl.program_id(0) * COLUMNS + tl.arange(0, COLUMNS)[None, :]
-    adapter = tl.load(adapters + layer * LAYER_STRIDE + tl.where(rows < DEPTH, rows % RANK, RANK) * WIDTH + columns)
+    adapter = tl.load(adapters + layer * LAYER_STRIDE + rows % RANK * WIDTH + columns)
     indexes = (layer * (DEPTH + 1) + rows) * WIDTH + columns
-    sign = tl.load(signs + layer * DEPTH + rows, rows < DEPTH, 1)
+    sign = tl.load(signs + layer * DEPTH + rows, rows < DEPTH, 0)
     tl.store(outputs + indexes, tl.load(pretrained + indexes, rows <= DEPTH, 0) + sign * adapter, rows <= DEPTH)

@@ -11,7 +11,6 @@ from expunge.models.base import Array
 from expunge.models.transformer import cuda_kernels as kernels
 from expunge.models.transformer.adapters import AdapterLayout
 from expunge.models.transformer.batches import Batch
-from expunge.models.transformer.kernels.optimizer import MEAN_DECAY, MIN_SQUARE, SQUARE_DECAY
 from expunge.models.transformer.pretrained import MATRICES_PER_LAYER, PretrainedEncoder, convert_floats
 
 Tensor = Any
@@ -27,10 +26,11 @@ BLOCKS: dict[str, dict[str, int]] = {
     "differentiate_keys": {"ROWS": 64, "KEYS": 32, "num_warps": 4, "num_stages": 2},
     "differentiate_loss": {"ROWS": 16, "num_warps": 8},
     "differentiate_head": {"ROWS": 128, "COLUMNS": 16},
-    "apply_gradients": {"COLUMNS": 512},
+    "sum_gradients": {"COLUMNS": 512},
+    "update_adapters": {"COLUMNS": 32, "num_warps": 8, "num_stages": 2},
     "fold_matrices": {"ROWS": 32, "COLUMNS": 64},
 }
-MAX_PART_COUNT = 22
+MAX_PART_COUNT = 16
 _ROW_MULTIPLE = 128
 _LOSS_PROGRAM_COUNT = 512
 # The text count and the step size, padded so that the arrays after them are aligned.
@@ -53,7 +53,7 @@ def _launch_kernel(name: str, grid: Any, *arguments: Any) -> None:
 
 
 class CudaStep:
-    """`run_step` reads `step_inputs`, which `encode_step` fills, and updates `state`: parameters, means and squares."""
+    """`run_step` reads `step_inputs`, which `encode_step` fills, and updates the float arrays of a state in `state`."""
 
     def __init__(self, encoder: PretrainedEncoder, layout: AdapterLayout, token_count: int, device: Any) -> None:
         """A step has at most `token_count` tokens. A CPU `device` is for Triton's interpreter, which lacks bfloat16."""
@@ -93,7 +93,9 @@ class CudaStep:
         self._stream, self._outputs = allocate(2, row_count, size)
         self._head = allocate(label_count, head_width, dtype=torch.float32)
         self._pooled, self._errors = (allocate(row_count, n, dtype=torch.float32) for n in (head_width, label_count))
-        self.state = allocate(3, layout.parameter_count, dtype=torch.float32)
+        parameters, means, self._directions = allocate(3, layout.parameter_count, dtype=torch.float32)
+        self.state = {"parameters": parameters, "means": means, "head_squares": torch.zeros_like(self._head)}
+        self._adapter_offsets = torch.tensor(layout.offsets, dtype=torch.int32, device=device)
         part_count = min(MAX_PART_COUNT, row_count // _ROW_MULTIPLE)
         self._partial_sums = allocate(part_count, layout.parameter_count, dtype=torch.float32)
         lengths = [_HEADER_LENGTH, *[row_count] * 4, row_count + 4, row_count * (head_width - size + 2 * label_count)]
@@ -121,10 +123,12 @@ class CudaStep:
         self._run_forward()
         self._differentiate_loss()
         self._run_backward()
-        count, step_size = self._layout.parameter_count, self._header[1:].view(torch.float32)
-        arguments = self.state, self._partial_sums, step_size, MEAN_DECAY, SQUARE_DECAY, MIN_SQUARE
-        grid = (triton.cdiv(count, BLOCKS["apply_gradients"]["COLUMNS"]),)
-        _launch_kernel("apply_gradients", grid, *arguments, count, len(self._partial_sums))
+        layout, step_size = self._layout, self._header[1:].view(torch.float32)
+        tensors = *self.state.values(), self._partial_sums, self._directions, step_size
+        grid = (triton.cdiv(layout.parameter_count, BLOCKS["sum_gradients"]["COLUMNS"]),)
+        _launch_kernel("sum_gradients", grid, *tensors, *layout.offsets[-2:], len(self._partial_sums))
+        tensors = self.state["parameters"], self._directions, self._adapter_offsets, step_size
+        _launch_kernel("update_adapters", (len(layout.signs),), *tensors, layout.rank)
 
     def _get_row_grid(self, blocks: dict[str, int]) -> tuple[int]:
         return (self._row_count // blocks["ROWS"],)
@@ -133,7 +137,7 @@ class CudaStep:
         return self._config.num_attention_heads, self._row_count // blocks["ROWS"]
 
     def _fold_matrices(self) -> None:
-        *adapters, head_difference = self._layout.split_parameters(self.state[0])
+        *adapters, head_difference = self._layout.split_parameters(self.state["parameters"])
         layer_stride, blocks = sum(map(torch.numel, adapters[:MATRICES_PER_LAYER])), BLOCKS["fold_matrices"]
         for tensors in zip(self._pretrained, self._signs, adapters, self._folded, strict=False):
             layer_count, height, width = tensors[0].shape

@@ -8,7 +8,7 @@ import torch
 
 from expunge.errors import InvalidInputError
 from expunge.models.base import State
-from expunge.models.transformer.adapters import OPTIMIZER_ARRAY_NAMES, AdapterLayout
+from expunge.models.transformer.adapters import AdapterLayout
 from expunge.models.transformer.batches import Batch
 from expunge.models.transformer.cuda_step import CudaStep
 from expunge.models.transformer.pretrained import PretrainedEncoder
@@ -47,11 +47,11 @@ class CudaTrainer:
     def train_steps(self, state: State, steps: Iterable[tuple[Batch, float]]) -> None:
         """Each step has its texts and its step size."""
         with self._lock, torch.cuda.stream(self._stream):
-            for name, values in zip(OPTIMIZER_ARRAY_NAMES, self._step.state, strict=True):
+            for name, values in self._step.state.items():
                 values.copy_(torch.from_numpy(state[name]))
             for batch, step_size in steps:
                 inputs = torch.from_numpy(self._step.encode_step(batch, step_size)).pin_memory()
                 self._step.step_inputs[: len(inputs)].copy_(inputs, non_blocking=True)
                 self._graph.replay()
-            for name, values in zip(OPTIMIZER_ARRAY_NAMES, self._step.state, strict=True):
+            for name, values in self._step.state.items():
                 torch.from_numpy(state[name]).copy_(values)

@@ -24,11 +24,10 @@ from expunge.models.base import (
     select_inputs,
 )
 from expunge.models.context import ModelContext
-from expunge.models.transformer.adapters import OPTIMIZER_ARRAY_NAMES, AdapterLayout
+from expunge.models.transformer.adapters import AdapterLayout
 from expunge.models.transformer.batches import Batch, create_batch, get_feature_width, list_steps
 from expunge.models.transformer.cpu_encoder import CHUNK_TOKEN_COUNT, ChunkProcessor, FoldedEncoder
 from expunge.models.transformer.cpu_training import CpuTrainer
-from expunge.models.transformer.kernels.optimizer import MEAN_DECAY, SQUARE_DECAY
 from expunge.models.transformer.pretrained import load_encoder
 
 if TYPE_CHECKING:
@@ -36,6 +35,8 @@ if TYPE_CHECKING:
 
 # A slice is tokenized in blocks of this many texts, so that a GPU trains on one while the host tokenizes the next.
 _BLOCK_TEXT_COUNT = 4096
+# A slice with fewer texts gets twice the passes, in steps of half the size, since it would give too few steps.
+_SMALL_SLICE_TEXT_COUNT = 512
 _WARM_UP_STEP_COUNT = 8
 _DECAY_STEP_COUNT = 200
 
@@ -43,10 +44,10 @@ _DECAY_STEP_COUNT = 200
 class TransformerOptions(Section, frozen=True):
     # A hub name or a directory. The model reads the copy that its context names.
     base: str = ""
-    rank: Literal[16, 32, 64, 128] = 32
-    learning_rate: Annotated[float, Meta(gt=0, le=1)] = 0.003
+    rank: Literal[16, 32, 64, 128] = 64
+    learning_rate: Annotated[float, Meta(gt=0, le=1)] = 0.002
     # The tokens of one step of the optimizer.
-    step_token_count: Annotated[int, Meta(ge=64, le=2**16)] = 1024
+    step_token_count: Annotated[int, Meta(ge=64, le=2**14)] = 1024
     # The passes over each slice.
     pass_count: Annotated[int, Meta(ge=1, le=100)] = 1
     # Later tokens of a text are ignored.
@@ -54,7 +55,7 @@ class TransformerOptions(Section, frozen=True):
 
 
 class TransformerModel:
-    """`parameters` has the layout of AdapterLayout. `schedule` holds the step count and Adam's two decay products."""
+    """`parameters` and `means` have the layout of AdapterLayout, and only `parameters` is exported."""
 
     version = "1"
     takes_context = True
@@ -95,16 +96,21 @@ class TransformerModel:
         return f"{description}, {describe_gpu()}"
 
     def create_state(self) -> State:
-        state = {name: np.zeros(self._layout.parameter_count, np.float32) for name in OPTIMIZER_ARRAY_NAMES}
-        return state | {"schedule": np.array([0.0, 1.0, 1.0])}
+        return {
+            "parameters": np.zeros(self._layout.parameter_count, np.float32),
+            "means": np.zeros(self._layout.parameter_count, np.float32),
+            "head_squares": np.zeros_like(self._layout.initial_head),
+            "step_count": np.zeros(1, np.int64),
+        }
 
     def train_slice(self, state: State, inputs: Inputs, labels: Labels) -> None:
         if len(labels) != count_inputs(inputs):
             raise InvalidInputError(f"got {len(labels)} labels for {count_inputs(inputs)} inputs")
         bounds = [(start, start + _BLOCK_TEXT_COUNT) for start in range(0, len(labels), _BLOCK_TEXT_COUNT)]
         blocks = (self._create_batch(select_inputs(inputs, start, end), labels[start:end]) for start, end in bounds)
-        steps = list_steps(blocks, self._options.step_token_count, self._options.pass_count, self._ensemble.seed)
-        self._trainer.train_steps(state, ((step, self._advance_schedule(state["schedule"])) for step in steps))
+        options, factor = self._options, 2 if len(labels) < _SMALL_SLICE_TEXT_COUNT else 1
+        steps = list_steps(blocks, options.step_token_count // factor, options.pass_count * factor, self._ensemble.seed)
+        self._trainer.train_steps(state, ((step, self._advance_schedule(state)) for step in steps))
 
     def export_weights(self, state: State) -> Weights:
         return {"parameters": state["parameters"].copy()}
@@ -114,10 +120,10 @@ class TransformerModel:
 
     def fold_weights(self, weights: Weights) -> Callable[[Inputs], Array]:
         """Return the function that computes logits with `weights`. Several threads may call it at once."""
-        parameters = np.array(weights["parameters"], np.float32).reshape(self._layout.parameter_count)
-        folded = FoldedEncoder(self._encoder, self._layout, parameters, trains=False)
-        for index in range(len(folded.matrices)):
-            folded.fold_matrix(index)
+        parameters = np.asarray(weights["parameters"], np.float32).reshape(self._layout.parameter_count)
+        folded = FoldedEncoder(self._encoder, self._layout, trains=False)
+        for index, adapter in enumerate(self._layout.split_parameters(parameters)):
+            folded.fold_parameters(index, adapter)
         return functools.partial(self._compute_folded_logits, folded)
 
     @functools.cached_property
@@ -129,12 +135,12 @@ class TransformerModel:
 
         return CudaTrainer(self._encoder, self._layout, options.step_token_count + options.max_token_count)
 
-    def _advance_schedule(self, schedule: Array) -> float:
+    def _advance_schedule(self, state: State) -> float:
         """Count one step, and return its step size. It ignores the shard's size, which later slices change."""
-        schedule[:] = schedule[0] + 1, schedule[1] * MEAN_DECAY, schedule[2] * SQUARE_DECAY
-        step_count, mean_product, square_product = schedule.tolist()
+        state["step_count"] += 1
+        step_count = int(state["step_count"][0])
         factor = min(step_count / _WARM_UP_STEP_COUNT, 1) / math.sqrt(1 + step_count / _DECAY_STEP_COUNT)
-        return float(self._options.learning_rate * factor * math.sqrt(1 - square_product) / (1 - mean_product))
+        return self._options.learning_rate * factor
 
     def _create_batch(self, inputs: Inputs, labels: Labels | None = None) -> Batch:
         """Raise InvalidInputError for shapes that would make a kernel read out of bounds."""

@@ -18,6 +18,7 @@ from expunge.models.transformer.kernels.vectors import (
     OUTPUT_VECTOR,
     ROUNDING_OFFSET,
     compile_encoder_kernel,
+    compute_magnitude,
     get_address,
     load_vector,
     multiply_add,
@@ -46,11 +47,11 @@ def _get_packed_address(packed: Array, depth: int, row: int, column: int) -> int
 def fold_matrix(
     strips: Array, biases: Array, signs: Array, adapter: Array, scratch: Array, packed: Array, column_terms: Array
 ) -> None:
-    """Row `i` of the sum is that of `strips` plus `signs[i] * adapter[i % rank]`. `adapter[rank]` adds to `biases`.
+    """Row `i` of the sum is that of `strips` plus `signs[i] * adapter[i % rank]`.
 
     `scratch` holds `depth + rank` vectors.
     """
-    depth, width, rank = len(signs), len(biases), len(adapter) - 1
+    depth, width, rank = len(signs), len(biases), len(adapter)
     for column in range(0, width, LANE_COUNT):
         for row in range(rank):
             store_vector(scratch, (depth + row) * LANE_COUNT, load_vector(adapter, row * width + column))
@@ -60,7 +61,7 @@ def fold_matrix(
                 pretrained = load_vector(strips, column * depth + row * LANE_COUNT)
                 vector = multiply_add(load_vector(scratch, (depth + row - start) * LANE_COUNT), signs[row], pretrained)
                 store_vector(scratch, row * LANE_COUNT, vector)
-                magnitudes = select_maximum(magnitudes, select_maximum(vector, 0 - vector))
+                magnitudes = select_maximum(magnitudes, compute_magnitude(vector))
         factors = 127 / magnitudes
         for row in range(0, depth, 4):
             store_packed_rows(
@@ -72,8 +73,7 @@ def fold_matrix(
             )
         store_vector(column_terms, column, sum_packed_columns(_get_packed_address(packed, depth, 0, column), depth))
         store_vector(column_terms, width + column, magnitudes / 127)
-        bias = load_vector(biases, column) + load_vector(adapter, rank * width + column)
-        store_vector(column_terms, 2 * width + column, bias)
+        store_vector(column_terms, 2 * width + column, load_vector(biases, column))
 
 
 @compile_encoder_kernel(_PACKED, _PACKED, OUTPUT_MATRIX)

@@ -21,8 +21,8 @@ from expunge.models.transformer.kernels.vectors import (
     OUTPUT_MATRIX,
     OUTPUT_VECTOR,
     ROUNDING_OFFSET,
-    Vector,
     compile_encoder_kernel,
+    compute_magnitude,
     get_address,
     load_vector,
     multiply_add,
@@ -34,23 +34,20 @@ from expunge.models.transformer.kernels.vectors import (
     store_vector,
 )
 
-# The address of a float32 matrix, and the strides of its rows and its columns, in bytes.
+# The address of a matrix, and the strides of its rows and its columns, in bytes.
 Strided = tuple[int, int, int]
 # Keeps the reciprocal of a row's scale finite.
-_MIN_SCALE = np.float32(1e-20)
+MIN_SCALE = np.float32(1e-20)
+INPUT_BYTES, INPUT_PACKED = declare_input(np.uint8), declare_input(np.int8)
 # The row of float32 that is being quantized; the quantized rows; their scales and negated zero points.
 _SCRATCH_TYPES = (OUTPUT_VECTOR, declare_output(np.uint8), OUTPUT_MATRIX)
 
 
 @inline_kernel
 def _quantize_row(
-    values: Array, width: int, low: Vector, high: Vector, row: int, quantized: Array, row_terms: Array
+    values: Array, width: int, scale: np.float32, zero_point: np.float32, row: int, quantized: Array, row_terms: Array
 ) -> None:
-    """The range from `low` to `high` includes 0, which stays exact."""
-    minimum = reduce_minimum(low)
-    scale = max((reduce_maximum(high) - minimum) * np.float32(1 / 254), _MIN_SCALE)
     inverse_scale = np.float32(1) / scale
-    zero_point = np.ceil(-minimum * inverse_scale)
     row_terms[row, 0], row_terms[row, 1] = scale, -zero_point
     offset = zero_point + ROUNDING_OFFSET
     for column in range(0, width, LANE_COUNT):
@@ -87,57 +84,58 @@ def quantize_inputs(
                 total = multiply_add(load_vector(values, column), load_vector(signs, column), total)
                 column += rank
             store_vector(projections, row * rank + start, total)
-        _quantize_row(values, width, low, high, row, quantized, row_terms)
+        # The range includes 0, which stays exact.
+        minimum = reduce_minimum(low)
+        scale = max((reduce_maximum(high) - minimum) * np.float32(1 / 254), MIN_SCALE)
+        _quantize_row(values, width, scale, np.ceil(-minimum / scale), row, quantized, row_terms)
 
 
-@compile_encoder_kernel(OUTPUT_MATRIX, int64, INPUT_MATRIX, INPUT_VECTOR, OUTPUT_VECTOR, *_SCRATCH_TYPES)
+@compile_encoder_kernel(INPUT_MATRIX, int64, INPUT_MATRIX, INPUT_VECTOR, *_SCRATCH_TYPES)
 def quantize_gradients(
     gradients: Array,
     row_count: int,
     gelu_inputs: Array,
     column_scales: Array,
-    column_sums: Array,
     values: Array,
     quantized: Array,
     row_terms: Array,
 ) -> None:
-    """Quantize `gradients * column_scales`, and write the sums of the gradients.
-
-    Unless `gelu_inputs` is empty, the gradients are first multiplied in place by the slope of GELU there.
-    """
+    """Quantize `gradients * column_scales` around 128, times the slope of GELU at `gelu_inputs`, if it has rows."""
     width = gradients.shape[1]
-    for column in range(width):
-        column_sums[column] = 0
     for row in range(row_count):
-        low = high = repeat_scalar(0)
+        magnitudes = repeat_scalar(0)
         for column in range(0, width, LANE_COUNT):
-            vector = load_vector(gradients, row * width + column)
+            vector = load_vector(gradients, row * width + column) * load_vector(column_scales, column)
             if len(gelu_inputs):
                 vector *= compute_gelu_slope(load_vector(gelu_inputs, row * width + column))
-                store_vector(gradients, row * width + column, vector)
-            store_vector(column_sums, column, load_vector(column_sums, column) + vector)
-            vector *= load_vector(column_scales, column)
             store_vector(values, column, vector)
-            low, high = select_minimum(low, vector), select_maximum(high, vector)
-        _quantize_row(values, width, low, high, row, quantized, row_terms)
+            magnitudes = select_maximum(magnitudes, compute_magnitude(vector))
+        scale = max(reduce_maximum(magnitudes) * np.float32(1 / 127), MIN_SCALE)
+        _quantize_row(values, width, scale, np.float32(128), row, quantized, row_terms)
 
 
-@compile_encoder_kernel(
-    declare_input(np.uint8), INPUT_MATRIX, int64, declare_input(np.int8), INPUT_MATRIX, OUTPUT_MATRIX
-)
-def multiply_integers(
-    quantized: Array, row_terms: Array, row_count: int, packed: Array, column_terms: Array, outputs: Array
+@inline_kernel
+def multiply_panels(
+    values: Strided, row_terms: Array, row_count: int, packed: Array, column_terms: Array, outputs: Array, adds: bool
 ) -> None:
+    """The last stride of `values` is that of its groups of four columns."""
     width = outputs.shape[1]
     depth = len(packed) // width
     for column in range(0, width, PANEL_WIDTH):
         panel, terms = get_address(packed, column * depth), get_address(column_terms, column)
         for row in range(0, row_count, INTEGER_TILE_HEIGHT):
             next_panel = panel + depth * (PANEL_WIDTH + min(row // INTEGER_TILE_HEIGHT, 3) * PANEL_WIDTH // 4)
-            values, output = get_address(quantized, row * depth), get_address(outputs, row * width + column)
-            multiply_integer_tile(
-                values, get_address(row_terms, 2 * row), panel, terms, depth, output, width, next_panel
-            )
+            rows = values[0] + row * values[1], values[1], values[2], get_address(row_terms, 2 * row)
+            output = get_address(outputs, row * width + column)
+            multiply_integer_tile(*rows, panel, terms, depth, output, width, next_panel, adds)
+
+
+@compile_encoder_kernel(INPUT_BYTES, INPUT_MATRIX, int64, INPUT_PACKED, INPUT_MATRIX, OUTPUT_MATRIX)
+def multiply_integers(
+    quantized: Array, row_terms: Array, row_count: int, packed: Array, column_terms: Array, outputs: Array
+) -> None:
+    values = get_address(quantized, 0), len(packed) // outputs.shape[1], 4
+    multiply_panels(values, row_terms, row_count, packed, column_terms, outputs, False)
 
 
 @inline_kernel
@@ -173,10 +171,3 @@ def view_block(matrix: Array, row: int, column: int) -> Strided:
 @inline_kernel
 def transpose_view(view: Strided) -> Strided:
     return view[0], view[2], view[1]
-
-
-@compile_encoder_kernel(INPUT_MATRIX, INPUT_MATRIX, int64, OUTPUT_MATRIX)
-def multiply_transposed(left: Array, right: Array, row_count: int, output: Array) -> None:
-    """Write `left[:row_count].T @ right[:row_count]`. The width of `left` is a multiple of FLOAT_TILE_HEIGHT."""
-    views = transpose_view(view_block(left, 0, 0)), view_block(right, 0, 0), view_block(output, 0, 0)
-    multiply_floats(*views, left.shape[1], row_count, right.shape[1], False)

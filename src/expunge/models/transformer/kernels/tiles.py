@@ -65,16 +65,23 @@ def _create_accumulators(builder, row_count, column_count, vector_type):
     return {cell: cgutils.alloca_once_value(builder, vector_type(None)) for cell in cells}
 
 
-@define_intrinsic(types.none(*[int64] * 8))
-def multiply_integer_tile(builder, values, row_terms, panel, column_terms, depth, output, width, next_panel):
+@define_intrinsic(types.none(*[int64] * 10, boolean))
+def multiply_integer_tile(
+    builder, values, row_stride, group_stride, row_terms, panel, column_terms, depth, output, width, next_panel, adds
+):
     """Write INTEGER_TILE_HEIGHT rows of `(values - zero_point) @ panel * row_scale * column_scale + bias`.
 
-    `values` has `depth` uint8 in each row. `row_terms` has each row's scale and negated zero point. `column_terms` has
-    the columns' sums, scales and biases, in rows of `width` float32 like `output`. A quarter of a panel is prefetched
-    from `next_panel`.
+    A row of `values` has `depth` uint8, in groups of four. `row_terms` has each row's scale and negated zero point.
+    `column_terms` has the columns' sums, scales and biases, in rows of `width` float32 like `output`. If the tile
+    `adds`, the output takes the place of the biases. A quarter of a panel is prefetched from `next_panel`.
     """
     stride = builder.mul(width, width.type(4))
-    rows = [_add_offset(builder, values, row, depth) for row in range(INTEGER_TILE_HEIGHT)]
+    rows = [_add_offset(builder, values, row, row_stride) for row in range(INTEGER_TILE_HEIGHT)]
+    for row in range(INTEGER_TILE_HEIGHT):
+        for column in range(_PANEL_VECTOR_COUNT):
+            _prefetch_line(
+                builder, _add_offset(builder, _add_offset(builder, output, row, stride), column, _VECTOR_SIZE)
+            )
     with cgutils.for_range(builder, depth.type(_PANEL_VECTOR_COUNT // _VECTORS_PER_PASS)) as outer_loop:
         panel, column_terms, output = (
             _add_offset(builder, address, outer_loop.index, _VECTOR_SIZE) for address in (panel, column_terms, output)
@@ -86,25 +93,23 @@ def multiply_integer_tile(builder, values, row_terms, panel, column_terms, depth
             weights = [load_value(builder, address, INTEGER_LANES, i * _VECTOR_SIZE) for i in range(_VECTORS_PER_PASS)]
             for (row, column), pointer in sums.items():
                 if column == 0:
-                    inputs = _load_repeated(builder, _add_offset(builder, rows[row], loop.index, 4), INT32)
+                    inputs = _load_repeated(builder, _add_offset(builder, rows[row], loop.index, group_stride), INT32)
                 builder.store(_add_byte_products(builder, builder.load(pointer), inputs, weights[column]), pointer)
         scales, zero_points = (
             [load_value(builder, row_terms, ir.FloatType(), 8 * row + offset) for row in range(INTEGER_TILE_HEIGHT)]
             for offset in (0, 4)
         )
         for column in range(_VECTORS_PER_PASS):
-            column_sum, column_scale, bias = (
-                load_value(
-                    builder, _add_offset(builder, column_terms, term, stride), FLOAT_LANES, column * _VECTOR_SIZE
-                )
-                for term in range(3)
-            )
+            first_term = _add_offset(builder, column_terms, column, _VECTOR_SIZE)
+            *terms, biases = (_add_offset(builder, first_term, term, stride) for term in range(3))
+            column_sum, column_scale = (load_value(builder, address, FLOAT_LANES) for address in terms)
             for row in range(INTEGER_TILE_HEIGHT):
                 value = builder.sitofp(builder.load(sums[row, column]), FLOAT_LANES)
                 value = emit_multiply_add(builder, Lanes(builder, zero_points[row]).value, column_sum, value)
                 value = builder.fmul(value, Lanes(builder, scales[row]).value)
                 address = _add_offset(builder, _add_offset(builder, output, row, stride), column, _VECTOR_SIZE)
-                store_value(builder, address, emit_multiply_add(builder, value, column_scale, bias))
+                addend = load_value(builder, builder.select(adds, address, biases), FLOAT_LANES)
+                store_value(builder, address, emit_multiply_add(builder, value, column_scale, addend))
 
 
 @define_intrinsic(VECTOR(int64, int64))
@@ -124,6 +129,17 @@ def store_packed_rows(builder, address, first, second, third, fourth):
     for index, row in enumerate((first, second, third, fourth)):
         packed |= (Lanes(builder, row).convert("bitcast", INTEGER_LANES) & 255) << 8 * index
     packed.store(address)
+
+
+@define_intrinsic(types.none(int64, int64, int64))
+def pack_byte_rows(builder, source, source_stride, target):
+    """Subtract 128 from four rows of PANEL_WIDTH uint8, and write them to a panel."""
+    byte_type = ir.VectorType(ir.IntType(8), PANEL_WIDTH)
+    rows = [load_value(builder, _add_offset(builder, source, row, source_stride), byte_type) for row in range(4)]
+    rows = [builder.xor(row, byte_type(-128)) for row in rows]
+    pairs = [shuffle_lanes(builder, *pair, range(2 * PANEL_WIDTH)) for pair in (rows[:2], rows[2:])]
+    indexes = [row * PANEL_WIDTH + column for column in range(PANEL_WIDTH) for row in range(4)]
+    store_value(builder, target, shuffle_lanes(builder, *pairs, indexes))
 
 
 @define_intrinsic(types.none(int64, int64))

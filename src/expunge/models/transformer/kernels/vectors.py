@@ -131,6 +131,11 @@ def repeat_scalar(builder, vector):
 
 
 @_define_vector_function(VECTOR)
+def compute_magnitude(builder, vector):
+    return call_function(builder, f"llvm.fabs.v{LANE_COUNT}f32", vector)
+
+
+@_define_vector_function(VECTOR)
 def compute_root(builder, vector):
     return call_function(builder, f"llvm.sqrt.v{LANE_COUNT}f32", vector)
 
