@@ -97,7 +97,7 @@ def measure_peer(name: str, split: Split, seed: int, environment: Path) -> dict[
 def run_benchmark() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("data_directory", type=Path)
-    parser.add_argument("--datasets", nargs="+", choices=READERS, default=list(READERS))
+    parser.add_argument("--datasets", nargs="+", choices=READERS, default=["jigsaw", "davidson", "spam_assassin"])
     parser.add_argument("--systems", nargs="+", choices=[*MODELS, *PEERS], default=[*MODELS, *PEERS])
     parser.add_argument("--seed", type=int, default=0, help="the first seed")
     parser.add_argument("--seed-count", type=int, default=3, help="the number of consecutive seeds, run in parallel")

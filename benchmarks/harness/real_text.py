@@ -60,10 +60,19 @@ def read_spam_assassin(directory: Path) -> dict[str, bool]:
     return labels
 
 
+def read_offens_eval(directory: Path) -> dict[str, bool]:
+    """Only the training files of TweetEval's copy are read."""
+    texts, labels = (
+        (directory / f"offensive/train_{name}.txt").read_bytes().splitlines() for name in ("text", "labels")
+    )
+    return {text.decode(): label == b"1" for text, label in zip(texts, labels, strict=True)}
+
+
 READERS: dict[str, Callable[[Path], dict[str, bool]]] = {
     "jigsaw": read_jigsaw,
     "davidson": read_davidson,
     "spam_assassin": read_spam_assassin,
+    "offens_eval": read_offens_eval,
 }
 
 
