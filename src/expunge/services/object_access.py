@@ -10,6 +10,7 @@ from typing import Any, TypeVar, cast
 
 from expunge.errors import ExpungeError, OverloadedError
 from expunge.formats import ByteRange, ObjectReference
+from expunge.services.trainer.compute_lock import ComputeLock
 from expunge.services.trainer.segment_patches import SegmentPatcher
 from expunge.storage.objects.interface import ObjectStore
 from expunge.storage.objects.io_classes import IoClass
@@ -24,14 +25,14 @@ _MAX_CONCURRENT_RANGES = 64
 _MIN_SHARED_BYTES = 256 * 1024
 
 
-def _wait_without_lock(operation: Future[Result], lock: threading.Lock) -> Result:
+def _wait_without_lock(operation: Future[Result], lock: ComputeLock, attempt_id: int) -> Result:
     if operation.done():
         return operation.result()
     lock.release()
     try:
         return operation.result()
     finally:
-        lock.acquire()
+        lock.acquire(attempt_id)
 
 
 class BlockingObjectAccess(ObjectAccess):
@@ -46,7 +47,8 @@ class BlockingObjectAccess(ObjectAccess):
         self._lock = threading.Lock()
         self._operations: set[Future[Any]] = set()
         self._is_cancelled = False
-        self._compute_lock: threading.Lock | None = None
+        # The lock that the job holds, and its attempt id.
+        self._compute_lock: tuple[ComputeLock, int] | None = None
 
     def start_get(self, reference: ObjectReference) -> Future[Data]:
         return self.start_operation(self._object_store.get(reference))
@@ -84,11 +86,11 @@ class BlockingObjectAccess(ObjectAccess):
             self._operations.add(operation)
         operation.add_done_callback(self._remove_operation)
         if (compute_lock := self._compute_lock) is not None:
-            return _DeferredCall(lambda: _wait_without_lock(operation, compute_lock))
+            return _DeferredCall(lambda: _wait_without_lock(operation, *compute_lock))
         return operation
 
     @contextlib.contextmanager
-    def hold_compute_lock(self, compute_lock: threading.Lock) -> Iterator[None]:
+    def hold_compute_lock(self, compute_lock: ComputeLock, attempt_id: int) -> Iterator[None]:
         """Hold `compute_lock`, except while waiting for an operation. Only the calling thread may wait for one.
 
         Threads that compute at once pass the GIL on at every short native call, which can cost more than their work.
@@ -96,9 +98,17 @@ class BlockingObjectAccess(ObjectAccess):
         A job that waits while it holds another shared lock deadlocks with the next job. Before Python 3.12, that
         includes the lock of a `functools.cached_property`, which all instances share.
         """
-        self._compute_lock = compute_lock
-        with compute_lock:
+        self._compute_lock = compute_lock, attempt_id
+        compute_lock.acquire(attempt_id)
+        try:
             yield
+        finally:
+            compute_lock.release()
+
+    def yield_to_earlier_jobs(self) -> None:
+        if self._compute_lock is not None:
+            compute_lock, attempt_id = self._compute_lock
+            compute_lock.yield_to_earlier_jobs(attempt_id)
 
     def cancel_operations(self) -> None:
         """Cancel the running operations and all later ones. Their futures raise CancelledError."""

@@ -53,13 +53,16 @@ class JobContext:
     announce_end: Callable[[], None] = lambda: None
     # Shared by the jobs of one trainer, of which only one may train at a time.
     training_lock: threading.Lock = field(default_factory=threading.Lock)
+    # Waits while earlier pipelined jobs compute.
+    yield_to_earlier_jobs: Callable[[], None] = lambda: None
     batch_indexes: BatchIndexCache = field(default_factory=BatchIndexCache)
     cancellation: threading.Event = field(default_factory=threading.Event)
     min_slice_seconds: float = 0
     progress_interval_seconds: float = 2
 
     def check_cancellation(self, wait_seconds: float = 0) -> None:
-        """Raise CancelledError if the job is cancelled now or within `wait_seconds`."""
+        """Raise CancelledError if the job is cancelled now or within `wait_seconds`. Earlier jobs may run first."""
+        self.yield_to_earlier_jobs()
         if self.cancellation.wait(wait_seconds) if wait_seconds > 0 else self.cancellation.is_set():
             raise CancelledError
 

@@ -39,6 +39,7 @@ from expunge.services.object_access import BlockingObjectAccess, LocalObjectAcce
 from expunge.services.plug_ins.process import PlugInError
 from expunge.services.tombstone_follower import TombstoneFollower
 from expunge.services.trainer.audit_ledger import AuditLedger
+from expunge.services.trainer.compute_lock import ComputeLock
 from expunge.services.trainer.plug_in_runner import PlugInJob, PlugInRunner, UnusableModelError, check_plug_in
 from expunge.services.trainer.segment_patches import SegmentPatcher
 from expunge.services.trainer.slot import Slot
@@ -116,7 +117,7 @@ class Trainer:
         self._training_executor = ThreadPoolExecutor(1 + MAX_ENDING_JOBS, "training")
         # By ensemble id, so that no job waits for the cancelled job of a slower ensemble.
         self._training_locks: dict[int, threading.Lock] = defaultdict(threading.Lock)
-        self._compute_lock = threading.Lock()
+        self._compute_lock = ComputeLock()
         self._rewrite_executor = ThreadPoolExecutor(1, "rewrite")
         self._file_executor = ThreadPoolExecutor(_FILE_THREAD_COUNT, "files")
         # An attempt stays here after it is reported, until the assignment lacks it. Its result is the report.
@@ -282,6 +283,7 @@ class Trainer:
             announce_end=announce_end if job.should_announce_end and not job.is_pipelined else lambda: None,
             # Pipelined jobs exclude each other by the compute lock, and a second shared lock could deadlock with it.
             training_lock=threading.Lock() if job.is_pipelined else self._training_locks[ensemble.id],
+            yield_to_earlier_jobs=objects.yield_to_earlier_jobs,
             batch_indexes=self._batch_indexes,
             cancellation=cancellation,
             min_slice_seconds=self._settings.config.training.min_slice_seconds,
@@ -289,8 +291,9 @@ class Trainer:
 
         def run_in_thread() -> Request[None]:
             # A job that waits for a plug-in must not hold the compute lock, which other ensembles need.
-            is_exclusive = job.is_pipelined and not calls_plug_in
-            with objects.hold_compute_lock(self._compute_lock) if is_exclusive else contextlib.nullcontext():
+            if calls_plug_in or not job.is_pipelined:
+                return run_job(context)
+            with objects.hold_compute_lock(self._compute_lock, job.attempt_id):
                 return run_job(context)
 
         executor = self._rewrite_executor if job.kind == "rewrite" else self._training_executor
