@@ -194,11 +194,13 @@ class ShardReader:
     def match_base_segment(self, record_range: RecordRange) -> Matches:
         segment = record_range.segments[0].reader
         sequences = self._snapshot.erasure_sequence, self._find_clean_sequence(record_range)
-        user_hashes, record_ids = segment.read_user_hashes(), None
+        users = segment.read_distinct_users()
         # Record ids are compressed, so they are decoded only if an erasure names a record of one of these users.
-        if self._tombstones.needs_record_ids(user_hashes, *sequences):
+        if self._tombstones.needs_record_ids(users, *sequences):
             record_ids = segment.read_table(["record_id"])["record_id"]
-        return self._tombstones.match_records(user_hashes, record_ids, *sequences)
+            return self._tombstones.match_records(segment.read_user_hashes(), record_ids, *sequences)
+        matches = self._tombstones.match_records(users, None, *sequences)
+        return matches.expand_rows(len(users), segment.read_user_indexes()) if len(matches.rows) else matches
 
     def merge_records(self, record_range: RecordRange, columns: Sequence[str]) -> MergedRecords:
         """Return the records of `record_range` with at least `columns` and `slice_index`."""

@@ -241,6 +241,13 @@ class SegmentReader:
         )
         return hashes
 
+    def read_distinct_users(self) -> np.ndarray:
+        """Return the user hashes, of which `read_user_indexes` selects one for each row."""
+        return np.column_stack([self._get_block(f"user_hash/{word}").view(np.uint64) for word in range(2)])
+
+    def read_user_indexes(self) -> np.ndarray:
+        return self._read_integers("user_hash")
+
     def get_record_hashes(self) -> np.ndarray:
         return self._get_block("record_hash").view(np.uint64).reshape(self.row_count, 2)
 

@@ -66,6 +66,13 @@ class Matches(NamedTuple):
         is_remaining[self.rows] = False
         return is_remaining
 
+    def expand_rows(self, row_count: int, source_rows: np.ndarray) -> "Matches":
+        """Return the matches of a table whose row `i` repeats row `source_rows[i]` of this one's `row_count` rows."""
+        is_erased = np.zeros(row_count, np.bool_)
+        is_erased[self.rows] = True
+        (rows,) = is_erased.take(source_rows).nonzero()
+        return Matches(rows, self.positions[self.rows.searchsorted(source_rows[rows])])
+
 
 class _RunRange(NamedTuple):
     """The positions [`start`, `end`) of `run`. Adding `offset` turns them into positions in the index."""
@@ -101,6 +108,8 @@ class TombstoneIndex:
         self.key = key
         # Replaced in one assignment, and never changed in place.
         self._runs = list(runs)
+        # The last result of `_list_ranges`, which a job needs for each segment, after its runs and its arguments.
+        self._last_ranges: tuple[tuple[list[TombstoneRun], int, int], list[_RunRange]] | None = None
 
     @property
     def head(self) -> LedgerHead:
@@ -165,10 +174,14 @@ class TombstoneIndex:
         """
         ranges = self._list_ranges(clean_sequence, sequence)
         user_positions = _find_first_positions(user_hashes, ranges)
+        if record_ids is None or not len(candidates := _find_record_owners(user_hashes, ranges)):
+            (rows,) = (user_positions != NOT_FOUND).nonzero()
+            positions = np.empty((len(rows), 2), np.int32)
+            positions[:, 0], positions[:, 1] = user_positions[rows], NOT_FOUND
+            return Matches(rows, positions)
+        hashes = compute_record_id_hashes(user_hashes[candidates], record_ids.take(candidates), self.key)
         record_positions = np.full_like(user_positions, NOT_FOUND)
-        if record_ids is not None and len(candidates := _find_record_owners(user_hashes, ranges)):
-            hashes = compute_record_id_hashes(user_hashes[candidates], record_ids.take(candidates), self.key)
-            record_positions[candidates] = _find_first_positions(hashes, ranges)
+        record_positions[candidates] = _find_first_positions(hashes, ranges)
         rows = np.flatnonzero(np.minimum(user_positions, record_positions) != NOT_FOUND)
         return Matches(rows, np.column_stack([user_positions[rows], record_positions[rows]]))
 
@@ -192,7 +205,7 @@ class TombstoneIndex:
     def is_shard_named(self, shard_index: int, after_sequence: int, sequence: int) -> bool:
         """Return whether an entry in (`after_sequence`, `sequence`] lists `shard_index`."""
         ranges = self._list_ranges(after_sequence, sequence)
-        return any(shard_index in run.read_origins(slice(start, end))["shard_index"] for run, _, start, end in ranges)
+        return any(len(run.find_shard_positions(shard_index, start, end)) for run, _, start, end in ranges)
 
     def create_results(
         self, shard_index: int, after_sequence: int, sequence: int, matches: Sequence[Matches], weights_digest: bytes
@@ -211,13 +224,12 @@ class TombstoneIndex:
             return ()
         for run, _, start, end in self._list_ranges(after_sequence, sequence):
             if matched_users is None:
-                is_selected = run.read_origins(slice(start, end))["shard_index"] == shard_index
+                rows = run.find_shard_positions(shard_index, start, end)
             else:
                 first_words = run.read_words(slice(start, end))[:, 0]
-                is_selected = (
-                    matched_users.take(np.searchsorted(matched_users, first_words), mode="clip") == first_words
-                )
-            if len(rows := start + np.flatnonzero(is_selected)):
+                candidates = matched_users.take(np.searchsorted(matched_users, first_words), mode="clip")
+                rows = start + np.flatnonzero(candidates == first_words)
+            if len(rows):
                 word_arrays.append(run.read_words(rows))
                 erasure_ids += run.list_erasure_ids(rows)
         if not erasure_ids:
@@ -294,12 +306,15 @@ class TombstoneIndex:
         """Return the non-empty ranges of the tombstones in (`after_sequence`, `sequence`]."""
         if sequence > self.sequence:
             raise InvariantError(f"tombstones are missing: {sequence=}, but the index ends at {self.sequence}")
-        ranges, offset = [], 0
-        for run in self._runs:
+        ranges, offset, runs = [], 0, self._runs
+        if (last_ranges := self._last_ranges) and last_ranges[0] == (runs, after_sequence, sequence):
+            return last_ranges[1]
+        for run in runs:
             start, end = run.count_tombstones(after_sequence), run.count_tombstones(sequence)
             if start < end:
                 ranges.append(_RunRange(run, offset, start, end))
             offset += run.header.tombstone_count
+        self._last_ranges = (runs, after_sequence, sequence), ranges
         return ranges
 
 

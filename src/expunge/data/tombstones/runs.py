@@ -20,6 +20,7 @@ _SIZE_RATIO = 4
 _MIN_RUN_TOMBSTONES = 1024
 # Bounds the memory of a merge, at about 200 bytes for each tombstone.
 _MAX_RUN_TOMBSTONES = 2**21
+_SHARD_INDEX_BLOCK_SIZE = 2**16
 _ERASURE_ID_TYPE = np.dtype((np.bytes_, 2 * ERASURE_ID_BYTES))
 # The types of the tables that `TombstoneRun` describes. Each is a multiple of 8 bytes.
 _ORIGIN_TYPE = np.dtype([("sequence", "<i8"), ("erasure_index", "<i4"), ("shard_index", "<i4")])
@@ -49,6 +50,8 @@ class TombstoneRun:
     def __init__(self, header: RunHeader, tables: Mapping[str, CheckedTable]) -> None:
         self.header = header
         self.tables = tables
+        # By block number, the verified shard indexes (uint16) of the blocks that `find_shard_positions` has read.
+        self._shard_index_blocks: dict[int, np.ndarray] = {}
 
     @property
     def is_damaged(self) -> bool:
@@ -78,6 +81,18 @@ class TombstoneRun:
         """Return the `sequence`, `erasure_index` and `shard_index` of the tombstones at `positions`."""
         return self.tables["origins"].read_rows(positions).view(_ORIGIN_TYPE)[:, 0]
 
+    def find_shard_positions(self, shard_index: int, start: int, end: int) -> np.ndarray:
+        """Return the positions in [`start`, `end`) that list `shard_index`. A wave's jobs all search the same."""
+        parts = [np.empty(0, np.int64)]
+        for number in range(start // _SHARD_INDEX_BLOCK_SIZE, -(-end // _SHARD_INDEX_BLOCK_SIZE)):
+            first = number * _SHARD_INDEX_BLOCK_SIZE
+            if (block := self._shard_index_blocks.get(number)) is None:
+                origins = self.read_origins(slice(first, first + _SHARD_INDEX_BLOCK_SIZE))
+                block = self._shard_index_blocks[number] = origins["shard_index"].astype(np.uint16)
+            offset = max(start - first, 0)
+            parts.append(first + offset + np.flatnonzero(block[offset : end - first] == shard_index))
+        return np.concatenate(parts)
+
     def read_erasures(self, indexes: slice | np.ndarray) -> np.ndarray:
         return self.tables["erasures"].read_rows(indexes).view(_ERASURE_TYPE)[:, 0]
 
@@ -103,7 +118,9 @@ class TombstoneRun:
         if digest_prefix != _get_digest_prefix(head.digest):
             return None
         header = replace(self.header, head=head, tombstone_count=tombstone_count, erasure_count=erasure_count)
-        return TombstoneRun(header, self.tables)
+        prefix = TombstoneRun(header, self.tables)
+        prefix._shard_index_blocks = self._shard_index_blocks
+        return prefix
 
     def list_erasure_ids(self, positions: np.ndarray) -> list[str]:
         """Return the id of the erasure of the tombstone at each of `positions`."""

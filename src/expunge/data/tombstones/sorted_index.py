@@ -56,6 +56,18 @@ def _create_filter(first_words: np.ndarray) -> np.ndarray:
 
 
 @numba.njit(cache=True)  # type: ignore[untyped-decorator]
+def _list_true_rows(values: np.ndarray) -> np.ndarray:
+    """Like `np.flatnonzero`, but faster if few `values` are true. Their length is a multiple of 8."""
+    rows, count, words = np.empty(len(values), np.int32), 0, values.view(np.uint64)
+    for word in range(len(words)):
+        if words[word]:
+            for row in range(8 * word, 8 * word + 8):
+                rows[count] = row
+                count += values[row]
+    return rows[:count]
+
+
+@numba.njit(cache=True)  # type: ignore[untyped-decorator]
 @_track_checked_table
 def _probe_filter(bloom_filter: np.ndarray, salt: int, first_words: np.ndarray) -> tuple[np.ndarray, bool]:
     """Return the rows of `first_words` that pass the filter, and whether the words that were read are intact."""
@@ -64,13 +76,13 @@ def _probe_filter(bloom_filter: np.ndarray, salt: int, first_words: np.ndarray) 
     for row in range(uint64(len(first_words))):
         index = _get_word_index(first_words[row], len(bloom_filter))
         filter_words[row], checksums[row] = bloom_filter[index, 0], bloom_filter[index, 1]
-    candidate_rows, candidate_count, is_intact = np.empty(len(first_words) + 1, np.int32), uint64(0), True
+    # This loop is vectorized, because no iteration depends on another.
+    is_candidate, differences = np.zeros(len(first_words) + -len(first_words) % 8, np.bool_), uint64(0)
     for row in range(uint64(len(first_words))):
         index, mask = _get_word_index(first_words[row], len(bloom_filter)), _compute_mask(first_words[row])
-        is_intact &= extend_checksum(salt + index, filter_words[row]) == checksums[row]
-        candidate_rows[candidate_count] = row
-        candidate_count += uint64(filter_words[row] & mask == mask)
-    return candidate_rows[:candidate_count], is_intact
+        differences |= extend_checksum(salt + index, filter_words[row]) ^ checksums[row]
+        is_candidate[row] = filter_words[row] & mask == mask
+    return _list_true_rows(is_candidate), differences == 0
 
 
 @numba.njit(  # type: ignore[untyped-decorator]
@@ -109,7 +121,7 @@ def _lower_positions(
     results: np.ndarray,
 ) -> bool:
     """Return whether the rows that were read are intact."""
-    candidate_rows, is_intact = _probe_filter(bloom_filter, filter_salt, queries[:, 0])
+    candidate_rows, is_intact = _probe_filter(bloom_filter, filter_salt, queries[:, 0].copy())
     previous, position = -1, np.int64(NOT_FOUND)
     # A key may occur many times in both `queries` and `keys`. Sorting lets equal queries share one scan of its rows.
     for candidate in candidate_rows[np.argsort(queries[:, 0][candidate_rows])]:
