@@ -28,6 +28,16 @@ from expunge.identity.claims import Incarnation
 Reply = TypeVar("Reply")
 
 
+class PlacedNode(NodeConfig, frozen=True):
+    """A member and its part of the stored placement. A field of type NodeConfig accepts only its `get_config()`."""
+
+    # For each ensemble id, `local_index * REPLICA_COUNT + owner_index` of each owned shard, as little-endian uint16.
+    owned_shards: tuple[tuple[int, bytes], ...] = ()
+
+    def get_config(self) -> NodeConfig:
+        return NodeConfig(self.name, self.host, self.base_port, self.zone)
+
+
 class Request(Message, Generic[Reply], frozen=True):
     """A call between processes. The type argument is the type of its reply."""
 
@@ -109,7 +119,7 @@ class JobAssignment(Message, frozen=True):
 
     attempt_ids: list[int]
     new_jobs: list[Job]
-    nodes: list[NodeConfig]
+    nodes: list[PlacedNode]
     requests_offers: bool = False
     # The plug-in ensembles of the catalog. The trainer ends the child processes of all others.
     plug_in_ensemble_ids: tuple[int, ...] = ()
@@ -250,7 +260,7 @@ class VersionUpdate(Message, frozen=True):
     header: VersionHeader
     pages: dict[int, VoterPage]
     prefetch_number: int
-    nodes: list[NodeConfig]
+    nodes: list[PlacedNode]
     # With a new `prefetch_number`: every announced model that is not yet committed, by shard index.
     announced_voters: dict[int, Voter | None] = field(default_factory=dict)
     # These replace `pages` if `known_version` is recent. See `control/state/deltas.py`.
@@ -376,7 +386,7 @@ class SweepView(Message, frozen=True):
     # A pinned shard appears more than once.
     shards: list[ShardReferences]
     batches: list[ObjectReference]
-    nodes: list[NodeConfig]
+    nodes: list[PlacedNode]
     unread_data: UnreadData | None = None
     # These two concern the receiving store alone. `control/nodes/membership.py` defines the terms.
     is_draining: bool = False
@@ -448,7 +458,7 @@ class IngestAttempt(Message, frozen=True):
 
     attempt_id: int
     ledger_head: LedgerHead
-    nodes: list[NodeConfig]
+    nodes: list[PlacedNode]
     # The batch holds its records in the layout of each of these ensembles.
     catalog: Catalog
     cutoff_day: int = 0
@@ -512,7 +522,7 @@ class ErasureChanges(Message, frozen=True):
     leader_term: int
     cursor: int
     statuses: list[ErasureStatus] | None
-    nodes: list[NodeConfig]
+    nodes: list[PlacedNode]
     worker_predictor_urls: tuple[str, ...]
     catalog: Catalog
 
@@ -529,7 +539,7 @@ class PollErasureChanges(Request[ErasureChanges], frozen=True):
 class Pin(Message, frozen=True):
     id: int
     snapshot: ShardSnapshot
-    nodes: list[NodeConfig]
+    nodes: list[PlacedNode]
 
 
 class PinShard(Request[Pin], frozen=True):
