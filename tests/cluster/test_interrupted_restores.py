@@ -9,6 +9,7 @@ import pytest
 
 from expunge.cluster.backup.free_space import check_free_space
 from expunge.config import Config, NodeConfig
+from expunge.control.replicas import get_layout
 from expunge.errors import DiskFullError, ExpungeError
 from expunge.formats import EPOCH_SHIFT
 from expunge.storage.objects.protocol import DiskDescription
@@ -134,4 +135,4 @@ def test_restore_needs_room_on_enough_nodes_to_confirm_a_write(free_bytes, devic
         for name, size, device_id in zip("abc", free_bytes, device_ids, strict=True)
     }
     with contextlib.nullcontext() if has_room else pytest.raises(DiskFullError, match="no room"):
-        check_free_space(disks, {0: 60, 1: 40})
+        check_free_space(disks, get_layout(disks), {0: 60, 1: 40})

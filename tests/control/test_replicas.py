@@ -51,22 +51,6 @@ def test_owners_are_in_three_zones(zones: str) -> None:
         assert sorted(layout.rank_nodes(group)) == sorted(layout.zones)
 
 
-@pytest.mark.parametrize("first_index", [0, 4096])
-@pytest.mark.parametrize("shard_count", [16, 384, 1024])
-def test_owners_are_balanced_within_one_shard_in_each_zone(first_index: int, shard_count: int) -> None:
-    nodes = create_nodes("abc" * 5 + "a")
-    groups = [f"shard-{first_index + index}" for index in reversed(range(shard_count))]
-    counts = Counter(name for group in groups for name in get_layout(nodes).select_owners(group))
-    for node in nodes:
-        assert abs(counts[node.name] - shard_count / (6 if node.zone == "a" else 5)) < 1
-
-
-def test_first_owners_are_balanced_over_unequal_zones() -> None:
-    nodes = create_nodes("abc" * 5 + "a")
-    counts = Counter(get_layout(nodes).rank_nodes(f"shard-{index}")[0] for index in range(1024))
-    assert all(60 <= counts[node.name] <= 68 for node in nodes), counts
-
-
 def test_lost_owner_is_replaced_from_its_zone_and_the_others_stay() -> None:
     layout = get_layout(create_nodes("abcabcabc"))
     for group in GROUPS[:100]:

@@ -8,6 +8,7 @@ from collections.abc import AsyncIterator, Sequence
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import astuple
 
 from expunge.cluster.credentials import generate_secrets
 from expunge.cluster.ports import reserve_ports
@@ -17,7 +18,7 @@ from expunge.data.objects.shard_manifest import CheckpointEntry, Partition, Segm
 from expunge.errors import ForbiddenError, UnavailableError
 from expunge.format_versions import MANIFEST_FORMAT
 from expunge.formats import ByteRange, LedgerEntry, LedgerHead, ObjectReference
-from expunge.protocol import PollSweep, ShardReferences, SweepView
+from expunge.protocol import PlacedNode, PollSweep, ShardReferences, SweepView
 from expunge.services.ledger.server import run_ledger
 from expunge.services.store.options import StoreOptions
 from expunge.services.store.server import Store
@@ -174,7 +175,7 @@ class StoreCluster:
             raise UnavailableError("no leader")
         if request.disk_id in self.removed_disk_ids:
             raise ForbiddenError("removed")
-        nodes = self.node_views.get(request.node.name, self.view.nodes)
+        nodes = [PlacedNode(*astuple(node)) for node in self.node_views.get(request.node.name, self.view.nodes)]
         return msgspec.structs.replace(self.view, nodes=nodes, is_draining=request.node.name in self.draining_names)
 
 

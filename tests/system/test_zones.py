@@ -3,9 +3,12 @@
 import signal
 from collections import defaultdict
 
+from expunge.catalog import create_default_catalog
 from expunge.cluster.temporary import TemporaryCluster
 from expunge.config import NodeConfig
+from expunge.control.nodes.placement import Placement
 from expunge.control.replicas import get_layout
+from expunge.control.state.write_batch import WriteBatch
 from tests.support.commands import get_json_output
 from tests.support.disks import create_canary, find_canary
 from tests.support.machines import MachineCluster
@@ -34,8 +37,10 @@ def list_segment_holders(node_directories):
     return shards
 
 
-def wait_until_placed(node_directories, zones):
-    layout = get_layout(NodeConfig(name, zone=zone) for name, zone in zones.items())
+def wait_until_placed(node_directories, *zone_history):
+    placement, catalog = Placement(WriteBatch(), {}), create_default_catalog(create_config().get_specification())
+    for zones in zone_history:
+        layout = get_layout(placement.place_nodes([NodeConfig(name, zone=zones[name]) for name in zones], catalog))
     groups = [f"shard-{index}" for index in range(SHARD_COUNT)]
     expected = {group: {frozenset(layout.select_owners(group))} for group in groups}
     wait_until(lambda: list_segment_holders(node_directories) == expected)
@@ -102,7 +107,8 @@ def test_running_cluster_gets_zones_with_a_rolling_restart(tmp_path):
         get_json_output("quorum", "add", "d", *arguments)
         get_json_output("quorum", "remove", "b", *arguments)
         wait_until(lambda: list_problem_codes() == [])
-        assert all(len(owner_zones) == 3 for owner_zones in wait_until_placed(node_directories, zones))
+        history = [dict.fromkeys(zones) | dict(list(zones.items())[:count]) for count in range(len(zones) + 1)]
+        assert all(len(owner_zones) == 3 for owner_zones in wait_until_placed(node_directories, *history))
         user_ids = [f"u{index}" for index in range(len(zones))]
         for erasure, user_id in zip(erasures, user_ids, strict=True):
             client.get_erasure(erasure.id).wait_until("purged", WAIT_SECONDS)

@@ -90,6 +90,7 @@ class ControlMachine:
         self.activation = VersionActivator(self.predictors, predictor_count, now)
         self.grantors = GrantorTracker(self.write_batch, stored, quorum, config.serving.lease_seconds)
         self.membership = Membership(self.write_batch, stored, config.cluster, now)
+        self.membership.apply_catalog(self.shards.catalog)
         self.purge = PurgeTracker(self.membership, leader_term)
         self.unread_data = next(load_values(stored, UNREAD_DATA_KEY, protocol.UnreadData), None)
         self.unread_disks = UnreadDiskTracker(
@@ -140,6 +141,7 @@ class ControlMachine:
             self._start_migration()
 
     def _handle_catalog_change(self) -> None:
+        self.membership.apply_catalog(self.shards.catalog)
         self.dispatcher.apply_catalog()
         # The stores keep the catalog of the sweep view, for a restore without the metadata.
         self.purge.request_round()
@@ -226,7 +228,7 @@ class ControlMachine:
                 attempt_id = self._create_attempt_id()
                 ledger_head, cutoff_day = self.header.ledger_head, self.retention.compute_due_cutoff(self.unix_time)
                 self.ingest.open_attempt(attempt_id, ledger_head.sequence, self.now, request.is_bulk, cutoff_day)
-                nodes = self.membership.list_storage_nodes()
+                nodes = self.membership.list_placed_nodes()
                 pause_seconds = 0 if request.is_bulk else self.ingest.reserve_next_batch(self.now)
                 return protocol.IngestAttempt(
                     attempt_id, ledger_head, nodes, self.shards.catalog, cutoff_day, pause_seconds
@@ -349,7 +351,7 @@ class ControlMachine:
         pin_id = self._create_attempt_id()
         self._save_header()  # The commit proves that this leader is current, and so that the snapshot is.
         self.purge.add_pin(pin_id, snapshot, min(sequences), self.now)
-        return protocol.Pin(pin_id, snapshot, self.membership.list_storage_nodes())
+        return protocol.Pin(pin_id, snapshot, self.membership.list_placed_nodes())
 
     def _record_lost_models(self, keys: Iterable[str]) -> list[Shard]:
         """Queue the retraining of the shards whose committed model is among `keys`, and return them."""
@@ -448,7 +450,7 @@ class ControlMachine:
         self.ensembles.reconcile_ensembles(self.unix_time)
         self.retention.reconcile_retention(self.now, self.unix_time)
         self.membership.remove_timed_out_draining_stores(self.now)
-        self.trainers.set_storage_nodes(self.membership.list_storage_nodes())
+        self.trainers.set_storage_nodes(self.membership.list_placed_nodes())
         self._drop_old_skipped_attempts()
         self.purge.advance_erasures(
             self.erasures, self.ingest.get_filtered_sequence(), self.archive, self.now, self.unix_time
@@ -512,7 +514,7 @@ class ControlMachine:
             ]
             + retained,
             list({batch.object.reference for batch in batches}),
-            self.membership.list_storage_nodes(),
+            self.membership.list_placed_nodes(),
             self.unread_data,
             catalog=self.shards.catalog,
         )

@@ -1,22 +1,26 @@
-"""Replica placement: rendezvous hashing, with the owners of each object in different zones.
+"""Replica placement: where the copies of an object belong, in different zones.
 
-Without zones, each node is its own, and a change of membership moves only the copies of the node that changed. Once
-every node has a zone, the shards are also balanced exactly, which moves more copies (journal/decisions/zones.md).
+A shard's owners are those of the stored placement (`control/nodes/placement.py`), which arrives with the leader's list
+of nodes. Rendezvous hashing orders all other nodes, and places every other group.
 """
 
 import functools
 import hashlib
 import itertools
-import threading
-from collections import Counter, defaultdict
+import struct
+from collections import defaultdict
 from collections.abc import Container, Iterable, Mapping, Sequence
 
-from expunge.catalog import get_local_index
+from expunge.catalog import MAX_SHARD_COUNT
 from expunge.config import NodeConfig
-from expunge.formats import BATCH_GROUP, get_shard_group, parse_shard_group
+from expunge.formats import BATCH_GROUP, get_shard_group
+from expunge.protocol import PlacedNode
 
 REPLICA_COUNT = 3
 _CACHED_GROUP_COUNT = 16384
+
+# See `PlacedNode.owned_shards`.
+OwnedShards = tuple[tuple[int, bytes], ...]
 
 
 def rank_nodes(group: str, node_names: Iterable[str]) -> list[str]:
@@ -25,20 +29,13 @@ def rank_nodes(group: str, node_names: Iterable[str]) -> list[str]:
 
 
 class ReplicaLayout:
-    """Where the copies of each placement group belong. It is a function of the nodes' names and zones alone."""
+    """Where the copies of each placement group belong. `zones` is by node name."""
 
-    def __init__(self, zones: Mapping[str, str], is_balanced: bool) -> None:
-        # By node name.
+    def __init__(self, zones: Mapping[str, str], owned_shards: Iterable[tuple[str, OwnedShards]] = ()) -> None:
         self.zones = zones
-        self._is_balanced = is_balanced
         self._zone_count = len(set(zones.values()))
+        self._stored_owners = _decode_owners(owned_shards)
         self._get_ranking = functools.lru_cache(_CACHED_GROUP_COUNT)(self._compute_ranking)
-        # By an ensemble's first shard index: the rankings of its first shards, and how many of them each node owns.
-        self._shard_rankings: dict[int, list[tuple[str, ...]]] = defaultdict(list)
-        self._shard_counts: dict[int, Counter[str]] = defaultdict(Counter)
-        # The same for the first owner, which sums the shard's model. The largest zone would otherwise have them all.
-        self._first_owner_counts: dict[int, Counter[str]] = defaultdict(Counter)
-        self._shard_lock = threading.Lock()
 
     def rank_nodes(self, group: str, live_names: Container[str] | None = None) -> tuple[str, ...]:
         """Return the nodes, or those of `live_names`, in the order of preference for `group`. Its owners are first.
@@ -49,6 +46,10 @@ class ReplicaLayout:
         return ranking if live_names is None else self._spread_owners([name for name in ranking if name in live_names])
 
     def select_owners(self, group: str, live_names: Container[str] | None = None) -> tuple[str, ...]:
+        owners = self._stored_owners.get(group, ())
+        is_complete = len(owners) == min(REPLICA_COUNT, len(self.zones))
+        if is_complete and (live_names is None or all(name in live_names for name in owners)):
+            return owners  # A ranking costs one hash for each node.
         return self.rank_nodes(group, live_names)[:REPLICA_COUNT]
 
     def get_write_domain(self, name: str) -> str:
@@ -56,22 +57,9 @@ class ReplicaLayout:
         return self.zones[name] if self._zone_count >= REPLICA_COUNT else name
 
     def _compute_ranking(self, group: str) -> tuple[str, ...]:
-        shard_index = parse_shard_group(group)
-        if shard_index is None or not self._is_balanced:
-            return self._spread_owners(rank_nodes(group, self.zones))
-        # Each shard goes to the nodes that own the fewest earlier ones, so every shard count is balanced.
-        first_index = shard_index - get_local_index(shard_index)
-        with self._shard_lock:
-            rankings, counts = self._shard_rankings[first_index], self._shard_counts[first_index]
-            first_counts = self._first_owner_counts[first_index]
-            for index in range(first_index + len(rankings), shard_index + 1):
-                names = sorted(rank_nodes(get_shard_group(index), self.zones), key=counts.__getitem__)
-                ranking = self._spread_owners(names)
-                owners = sorted(ranking[:REPLICA_COUNT], key=first_counts.__getitem__)
-                rankings.append((*owners, *ranking[REPLICA_COUNT:]))
-                counts.update(owners)
-                first_counts[owners[0]] += 1
-            return rankings[shard_index - first_index]
+        owners = self._stored_owners.get(group, ())
+        names = [*owners, *rank_nodes(group, self.zones.keys() - owners)]
+        return tuple(names) if len(owners) == REPLICA_COUNT else self._spread_owners(names)
 
     def _spread_owners(self, names: Sequence[str]) -> tuple[str, ...]:
         """Move the first node of each of the first REPLICA_COUNT zones in `names` to the front."""
@@ -81,15 +69,28 @@ class ReplicaLayout:
         return tuple(dict.fromkeys([*owners_by_zone.values(), *names]))
 
 
+def _decode_owners(owned_shards: Iterable[tuple[str, OwnedShards]]) -> dict[str, tuple[str, ...]]:
+    """Return the owners' names in their order, by the group of each shard."""
+    rows: dict[int, list[str]] = defaultdict(lambda: [""] * REPLICA_COUNT)
+    for name, ensembles in owned_shards:
+        for ensemble_id, data in ensembles:
+            for (code,) in struct.iter_unpack("<H", data):
+                rows[ensemble_id * MAX_SHARD_COUNT + code // REPLICA_COUNT][code % REPLICA_COUNT] = name
+    return {get_shard_group(shard_index): tuple(filter(None, row)) for shard_index, row in rows.items()}
+
+
 def get_layout(nodes: Iterable[NodeConfig]) -> ReplicaLayout:
-    """Equal names and zones give the same instance, which has cached its rankings."""
-    return _create_layout(frozenset((node.name, node.get_zone(), node.zone is not None) for node in nodes))
+    """Equal names, zones and owned shards give the same instance, which has cached its rankings."""
+    return _create_layout(
+        frozenset(
+            (node.name, node.get_zone(), node.owned_shards if isinstance(node, PlacedNode) else ()) for node in nodes
+        )
+    )
 
 
 @functools.lru_cache(maxsize=8)
-def _create_layout(nodes: frozenset[tuple[str, str, bool]]) -> ReplicaLayout:
-    # While a rolling restart gives the nodes their zones, each step would otherwise balance all shards anew.
-    return ReplicaLayout({name: zone for name, zone, _ in nodes}, all(has_zone for _, _, has_zone in nodes))
+def _create_layout(nodes: frozenset[tuple[str, str, OwnedShards]]) -> ReplicaLayout:
+    return ReplicaLayout({name: zone for name, zone, _ in nodes}, ((name, shards) for name, _, shards in nodes))
 
 
 def get_placement_group(key: str) -> str:

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from expunge.catalog import DEFAULT_ENSEMBLE_ID, Routes, get_ensemble_id
 from expunge.control.nodes.membership import Membership, save_restored_members, save_unknown_disks
+from expunge.control.nodes.placement import OWNER_TABLE_PREFIX
 from expunge.control.nodes.unread_disks import (
     FINDING_PREFIX,
     UnreadDiskTracker,
@@ -50,6 +51,7 @@ def create_recovery_commit(evidence: Evidence, plan: RecoveryPlan) -> Changes:
     if evidence.consent.is_restore:
         # A cluster without records accepts any retention setting, which must not count for the records of a backup.
         kept_keys = [RETENTION_KEY] if old_state.header.last_batch_number else []
+        kept_keys += [key for key in stored if key.startswith(OWNER_TABLE_PREFIX)]
         header = HeaderRecord(last_batch_number=plan.first_number, change_number=plan.first_number)
         shards = _create_restored_shards(evidence, plan)
         disk_ids = evidence.inventory.written_disk_ids

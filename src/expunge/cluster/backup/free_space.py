@@ -4,21 +4,23 @@ from collections import Counter
 from collections.abc import Mapping
 
 from expunge.config import NodeConfig
-from expunge.control.replicas import REPLICA_COUNT, compute_quorum_size, get_layout
+from expunge.control.replicas import REPLICA_COUNT, ReplicaLayout, compute_quorum_size
 from expunge.errors import DiskFullError
 from expunge.formats import get_shard_group
 from expunge.storage.objects.protocol import DiskDescription
 
 
 def check_free_space(
-    disks: Mapping[NodeConfig, DiskDescription], replica_sizes: Mapping[int, int], batch_bytes: int = 0
+    disks: Mapping[NodeConfig, DiskDescription],
+    layout: ReplicaLayout,
+    replica_sizes: Mapping[int, int],
+    batch_bytes: int = 0,
 ) -> None:
     """Raise DiskFullError if too few nodes have room to confirm a write.
 
     `replica_sizes` gives, by shard index, the bytes that each owner of the shard gets. Nodes may share a file system.
     `batch_bytes` is the total size of the batches, whose replicas are spread over all nodes.
     """
-    layout = get_layout(list(disks))
     file_systems = {node.name: (node.host, disk.device_id) for node, disk in disks.items()}
     required_bytes = Counter({file_systems[node.name]: disk.reserve_bytes for node, disk in disks.items()})
     for file_system in file_systems.values():

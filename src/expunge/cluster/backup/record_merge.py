@@ -17,6 +17,7 @@ from expunge.data.kernels.parallel import DEFAULT_THREAD_COUNT, map_in_threads
 from expunge.data.tombstones.index import TombstoneIndex
 from expunge.formats import BatchObject, ShardCopy, get_shard_group
 from expunge.models.registry import find_model_version
+from expunge.protocol import PlacedNode
 from expunge.recovery.evidence import Inventory
 from expunge.recovery.plan import RecoveryPlan
 from expunge.services.object_access import BlockingObjectAccess
@@ -38,6 +39,8 @@ class RecordMerge:
     settings: ProcessSettings
     backup: Backup | None
     disks: SurvivingDisks
+    # The nodes of `disks`.
+    nodes: list[PlacedNode]
     discards_disk_records: bool
     report_progress: ReportProgress
 
@@ -54,9 +57,8 @@ class RecordMerge:
 
     @contextlib.asynccontextmanager
     async def _open_stores(self) -> AsyncIterator[SelectStore]:
-        nodes = list(self.disks.descriptions)
-        layout = get_layout(nodes)
-        async with open_destinations(self.settings, nodes) as destinations:
+        layout = get_layout(self.nodes)
+        async with open_destinations(self.settings, self.nodes) as destinations:
             yield lambda shard_index: destinations[layout.select_owners(get_shard_group(shard_index))[0]]
 
     def _create_restorers(self, plan: RecoveryPlan) -> dict[int, ShardRestorer]:

@@ -25,7 +25,8 @@ from expunge.cluster.backup.surviving_disks import SurvivingDisks
 from expunge.cluster.backup.surviving_ledgers import find_ledger_nodes, read_disk_ledgers
 from expunge.config import NodeConfig, ProcessSettings, Quorum, TrainingSpecification
 from expunge.control.nodes.membership import load_members
-from expunge.control.replicas import compute_quorum_size
+from expunge.control.nodes.placement import place_restored_nodes
+from expunge.control.replicas import compute_quorum_size, get_layout
 from expunge.data.objects.object_kinds import ObjectKind, get_object_kind
 from expunge.data.objects.shard_manifest import ShardManifest
 from expunge.errors import (
@@ -234,7 +235,8 @@ class Restoration:
             # `SurvivingDisks.descriptions` predates the deletion of an interrupted restore's objects.
             known = self._disks.descriptions
             descriptions = {**known, **await describe_disks(self._pool, list(known))}
-            check_free_space(descriptions, *self._estimate_write_sizes(plan.shards, evidence.metadata))
+            layout = get_layout(place_restored_nodes(evidence.metadata.stored, descriptions, plan.shards.catalog))
+            check_free_space(descriptions, layout, *self._estimate_write_sizes(plan.shards, evidence.metadata))
 
     async def _execute_plan(
         self, store: MetadataStore, log: CommitLog, evidence: Evidence, plan: RecoveryPlan, observer: RestoreObserver
@@ -259,7 +261,12 @@ class Restoration:
             evidence,
             plan,
             RecordMerge(
-                self._settings, self._backup, disks, self._options.discards_newer_records, observer.report_progress
+                self._settings,
+                self._backup,
+                disks,
+                place_restored_nodes(evidence.metadata.stored, disks.descriptions, plan.shards.catalog),
+                self._options.discards_newer_records,
+                observer.report_progress,
             ),
             lambda evidence, plan: observer.report_result(self._create_result(evidence, plan)),
         )

@@ -23,13 +23,15 @@ from typing import NamedTuple
 
 import msgspec
 from msgspec import Struct
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
+from expunge.catalog import Catalog
 from expunge.config import ClusterConfig, NodeConfig
+from expunge.control.nodes.placement import Placement
 from expunge.control.state.deltas import compute_list_digest, compute_nodes_digest
 from expunge.control.state.write_batch import WriteBatch, load_values
 from expunge.errors import ForbiddenError, InvalidInputError, NotFoundError, StateChangedError, UnavailableError
-from expunge.protocol import PollSweep
+from expunge.protocol import PlacedNode, PollSweep
 
 # The operator has declared a draining store's disk destroyed, so purges wait for it only while it polls.
 DRAINING_TIMEOUT_SECONDS = 5
@@ -68,7 +70,6 @@ class Member:
 
 class _MemberLists(NamedTuple):
     nodes: list[NodeConfig]
-    nodes_digest: bytes
     disk_list: bytes
     disk_list_digest: bytes
 
@@ -126,6 +127,11 @@ class Membership:
         self._start_time = now
         # None after a change of the members or the previous directories.
         self._lists: _MemberLists | None = None
+        self._placement = Placement(write_batch, stored)
+        # None until `apply_catalog`, which a recovery does not call.
+        self._catalog: Catalog | None = None
+        self._placed_nodes: list[PlacedNode] = []
+        self._nodes_digest = b""
         self._removed_disk_ids = set(load_values(stored, _REMOVED_DISK_PREFIX, str))
         self._known_names = {node.name for node in cluster.nodes} | set(load_values(stored, _REMOVED_NAME_PREFIX, str))
         self.members = {record.node.name: Member(record) for record in load_members(stored)}
@@ -149,10 +155,13 @@ class Membership:
         """Return the nodes that hold copies. It is the same list object until they change."""
         return self._get_lists().nodes
 
-    def list_changed_nodes(self, nodes_digest: bytes) -> list[NodeConfig]:
-        """Return the nodes that hold copies, or none if `nodes_digest` is theirs."""
-        lists = self._get_lists()
-        return [] if nodes_digest == lists.nodes_digest else lists.nodes
+    def list_placed_nodes(self) -> list[PlacedNode]:
+        """Return the same nodes with their shards. It is the same list object until either changes."""
+        return self._placed_nodes
+
+    def list_changed_nodes(self, nodes_digest: bytes) -> list[PlacedNode]:
+        """Return the placed nodes, or none if `nodes_digest` is theirs."""
+        return [] if nodes_digest == self._nodes_digest else self._placed_nodes
 
     def list_required_sweepers(self) -> list[Member]:
         """Return the disks for which a purge waits. A previous directory never confirms a round."""
@@ -183,7 +192,7 @@ class Membership:
             disks = msgspec.json.encode(
                 [item for item in (*records, *self.previous_directories.values()) if item.disk_id]
             )
-            self._lists = _MemberLists(nodes, compute_nodes_digest(nodes), disks, compute_list_digest(disks))
+            self._lists = _MemberLists(nodes, disks, compute_list_digest(disks))
         return self._lists
 
     def count_removed_nodes(self) -> int:
@@ -197,6 +206,10 @@ class Membership:
         return f"{name} is a member at {old}, and also runs at {new}, where it joins once the first has stopped"
 
     # Events
+
+    def apply_catalog(self, catalog: Catalog) -> None:
+        self._catalog = catalog
+        self._update_placement()
 
     def record_poll(self, request: PollSweep, now: float) -> Member:
         """Return the sender, which joins if it is new. Raise ForbiddenError for a removed disk that is not draining."""
@@ -250,6 +263,7 @@ class Membership:
                 self._start_draining(member)
         self._lists = None
         self._write_batch.save(_MEMBER_PREFIX + name, None)
+        self._update_placement()
 
     def remove_timed_out_draining_stores(self, now: float) -> None:
         for disk_id, member in list(self.draining_stores.items()):
@@ -302,10 +316,19 @@ class Membership:
         return now - max(member.contact_time, self._start_time) > DRAINING_TIMEOUT_SECONDS
 
     def _save_member(self, record: MemberRecord) -> Member:
+        old_member = self.members.get(record.node.name)
         self.members[record.node.name] = member = Member(record)
         self._lists = None
         self._write_batch.save(_MEMBER_PREFIX + record.node.name, record)
+        if old_member is None or astuple(old_member.record.node) != astuple(record.node):
+            self._update_placement()
         return member
+
+    def _update_placement(self) -> None:
+        if self._catalog is not None:
+            nodes = self._placement.place_nodes([member.record.node for member in self.members.values()], self._catalog)
+            if (digest := compute_nodes_digest(nodes)) != self._nodes_digest:
+                self._placed_nodes, self._nodes_digest = nodes, digest
 
     def _start_draining(self, member: Member) -> Member:
         self.draining_stores[member.record.disk_id] = member

@@ -15,13 +15,12 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from expunge.catalog import DEFAULT_ENSEMBLE_ID, get_ensemble_id
-from expunge.config import NodeConfig
 from expunge.control.quorum.lease import NO_VERSION
 from expunge.control.state.deltas import DeltaLog, Pages, create_page_deltas
 from expunge.control.versions.predictors import PREDICTOR_TIMEOUT_SECONDS, holds_version
 from expunge.control.versions.predictors import PredictorRegistry as PredictorRegistry
 from expunge.formats import ObjectReference, VersionHeader, Voter, parse_shard_group
-from expunge.protocol import PollVersion, VersionUpdate
+from expunge.protocol import PlacedNode, PollVersion, VersionUpdate
 
 # A later version replaces an offer after this time, because it may lack the model that nobody can read. The time
 # doubles with each replacement, because the loads may only be slow.
@@ -158,7 +157,7 @@ class VersionActivator:
         return self._active.version, self._offer.version, self.announcement.prefetch_number if is_announced else None
 
     def answer_poll(
-        self, request: PollVersion, nodes: list[NodeConfig], is_expired: bool, now: float
+        self, request: PollVersion, nodes: list[PlacedNode], is_expired: bool, now: float
     ) -> VersionUpdate | None:
         """A predictor that lacks the active version gets that first, because the offer may never be loadable.
 

@@ -73,7 +73,9 @@ class BaseServer:
     async def _list_bases(self, request: ListBases) -> BaseList:
         view = self._get_view()
         digests = list_base_digests((view.catalog or self._default_catalog).ensembles)
-        return BaseList(digests, view.nodes or list(self._settings.config.cluster.nodes))
+        return BaseList(
+            digests, [node.get_config() for node in view.nodes] or list(self._settings.config.cluster.nodes)
+        )
 
     async def _read_part(self, request: ReadBasePart) -> memoryview:
         try:

@@ -98,7 +98,7 @@ class ErasureService:
             try:
                 changes = await self._feed.poll_changes()
                 self._leader_contact_time = time.monotonic()
-                self._context.nodes = changes.nodes or self._context.nodes
+                self._context.nodes = [node.get_config() for node in changes.nodes] or self._context.nodes
                 self._context.catalog = changes.catalog
                 self._context.worker_predictor_urls = changes.worker_predictor_urls
                 has_missed_changes |= changes.statuses is None

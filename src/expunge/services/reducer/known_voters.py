@@ -153,5 +153,5 @@ def _omit_empty_sets(sets: dict[Key, NamedVoters]) -> dict[Key, NamedVoters]:
 def _group_by_owner(voters: Iterable[Voter], layout: ReplicaLayout) -> defaultdict[str, list[Voter]]:
     voters_by_owner = defaultdict(list)
     for voter in voters:
-        voters_by_owner[layout.rank_nodes(get_placement_group(voter.reference.key))[0]].append(voter)
+        voters_by_owner[layout.select_owners(get_placement_group(voter.reference.key))[0]].append(voter)
     return voters_by_owner

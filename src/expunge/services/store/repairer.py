@@ -115,8 +115,9 @@ class Repairer:
         await self.probes.probe_due_peers()
 
     def _update_membership(self) -> None:
-        self.probes.set_peers(node for node in self._references.view.nodes if node.name != self._node.name)
-        self._layout = get_layout({node.name: node for node in (self._node, *self._references.view.nodes)}.values())
+        nodes = self._references.view.nodes
+        self.probes.set_peers(node.get_config() for node in nodes if node.name != self._node.name)
+        self._layout = get_layout({node.name: node for node in (self._node, *nodes)}.values())
         live_names = self.probes.peers.keys() - self.probes.find_failing_names(self._options.owner_timeout_seconds)
         if live_names | {self._node.name} != self._live_names:
             self._live_names = frozenset(live_names | {self._node.name})

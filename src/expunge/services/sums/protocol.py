@@ -7,10 +7,9 @@ UnreadableModelsError if no copy of some models can be read, and OverloadedError
 from enum import IntEnum
 
 from expunge.catalog import Catalog
-from expunge.config import NodeConfig
 from expunge.errors import NotFoundError
 from expunge.formats import Message, Voter
-from expunge.protocol import Request
+from expunge.protocol import PlacedNode, Request
 from expunge.transport.rpc import BulkRead
 
 VoterSet = frozenset[Voter]
@@ -100,7 +99,7 @@ class SumModels(BulkRead[EncodedStripe], frozen=True):
 
 
 class ClusterLayout(Message, frozen=True):
-    nodes: list[NodeConfig]
+    nodes: list[PlacedNode]
     catalog: Catalog | None
     swept_keys: frozenset[str]
 
