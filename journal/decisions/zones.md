@@ -26,6 +26,8 @@ A table that the leader stores could have both exact balance and the fewest move
 every message with a list of nodes and every restore must carry. The chosen rule needs only names and zones. It does not even need the
 shard count, because every prefix of the shards is balanced. A process computes 1,024 shards once, in 16 ms of CPU time.
 
+That table has since replaced the rule: see [the stored placement](stored-placement.md).
+
 A node that times out does not change the layout. Its copies go to the next node of its zone in each shard's ranking, so nothing
 else moves. Batches are many and short-lived, and use the plain rule.
 

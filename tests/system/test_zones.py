@@ -5,7 +5,7 @@ from collections import defaultdict
 
 from expunge.catalog import create_default_catalog
 from expunge.cluster.temporary import TemporaryCluster
-from expunge.config import NodeConfig
+from expunge.config import EnsembleConfig, NodeConfig, TrainingSpecification
 from expunge.control.nodes.placement import Placement
 from expunge.control.replicas import get_layout
 from expunge.control.state.write_batch import WriteBatch
@@ -38,7 +38,8 @@ def list_segment_holders(node_directories):
 
 
 def wait_until_placed(node_directories, *zone_history):
-    placement, catalog = Placement(WriteBatch(), {}), create_default_catalog(create_config().get_specification())
+    catalog = create_default_catalog(TrainingSpecification(EnsembleConfig(shard_count=SHARD_COUNT)))
+    placement = Placement(WriteBatch(), {})
     for zones in zone_history:
         layout = get_layout(placement.place_nodes([NodeConfig(name, zone=zones[name]) for name in zones], catalog))
     groups = [f"shard-{index}" for index in range(SHARD_COUNT)]

@@ -100,7 +100,9 @@ def test_iteration_examines_only_the_polls_that_it_affects(driver, monkeypatch):
 
 
 def test_replies_repeat_the_nodes_only_after_a_change(driver):
-    poll = create_version_poll(1, known_version=0, nodes_digest=compute_nodes_digest(NODES))
+    nodes = driver.run_iteration(predictor=create_version_poll(1, known_version=0))["predictor"].nodes
+    assert nodes == list(NODES)
+    poll = create_version_poll(1, known_version=0, nodes_digest=compute_nodes_digest(nodes))
     assert driver.run_iteration(predictor=poll)["predictor"].nodes == []
     driver.run_iteration(operator=protocol.RemoveNode(NODES[2].name))
     assert driver.run_iteration(predictor=poll)["predictor"].nodes == list(NODES[:2])
