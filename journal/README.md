@@ -136,6 +136,7 @@ before the split into subpackages.
 - [Version 2 of `subword`](decisions/subword-version-2.md)
 - [Named labels: how they are stored, and what old records mean](decisions/named-labels.md)
 - [`subword` with several labels: the labels as the lanes of a vector](decisions/subword-label-lanes.md)
+- [Thresholds belong to an ensemble and a label](decisions/ensemble-thresholds.md)
 - [Features and learning rates of the built-in models](decisions/model-defaults.md)
 - [The training kernel](decisions/model-kernels.md)
 - [Numba's cache and code from other files](decisions/kernel-cache.md)

@@ -50,7 +50,7 @@ Python loops. Each ingest now waits for a write to the ledger archive, which add
 | Wave recovery, over a plain Hugging Face and PEFT retrain of those shards on the same cores, at equal accuracy | Not measured | 0.5 | Not measured |
 | Average precision in 16 shards, over one unsharded fine-tune, on three public sets and three seeds | Not measured | 0.97, and above `subword` | Not measured |
 | A fused model of 300 MB: peak memory of a reducer or predictor | 7.7 GB and rising | 2 GB | Predictor 1.83 GB and reducer 1.19 GB on one node; three reducers alone 1.38 GB, and 1.96 GB with one killed ([method](decisions/large-fused-models.md)) |
-| Eight labels with `subword`, over one: wave; prediction | Eight clusters | 2; 1.5 | Not measured |
+| Eight labels with `subword`, over one: wave; prediction | Eight clusters | 2; 1.5 | **Missed** for the wave: 3.1 to 3.9 in CPU time, on six shards of `medium` without load. `index_bits = 16` gives 2.0, but loses 3.5% of the average precision. Met for a request of one text: about 1.1 ([entry](decisions/subword-label-lanes.md)) |
 | On one H200: the share of its bf16 peak in training | Not measured | 20%, with identical bits in two runs | Not measured |
 
 ## Operation

@@ -45,3 +45,21 @@ A record without a known label for an ensemble is stored, counted, erased and ex
 A gateway accepts a name, `weight` or `features` if some ensemble of the catalog reads it. It refuses only after it has fetched the current catalog, so a request
 that follows `ensemble create` is never refused by a gateway that has yet to hear of it. A record with only `label` is refused once no ensemble reads that field,
 because it would otherwise be acknowledged and never learned.
+
+## Replies
+
+A reply with `outputs` keeps `scores` and `labels`, as those of `default_label_name`, so that a promotion breaks no client. Without that key they are empty: the first name's values would be a guess.
+For the same reason the Open Inference Protocol gets new tensors such as `spam.score`, and `score` never changes its shape. Every ensemble accepts `features` beside
+texts while any ensemble declares them, so a rollback breaks no client either.
+
+## Files
+
+A column that has a declared name is read without a flag, as public data sets are laid out that way. At first such a column was ignored beside a column `labels`, so
+a column that a user added to an export was lost with only a note. That file is now refused.
+
+## What single labels pay
+
+Alternating the commits before and after the record layer, three times each, in CPU time: a JSON ingest of 5,000 records took 37 to 43 ms before and 26 to 40 after. A job after a wave took
+146 to 163 ms before and 162 to 175 after, but a second series, which separated the kernel, gave 58 to 65 ms outside it before and 60 to 76 after. The job makes 3% more Python calls. The machine was too busy to resolve less than a tenth.
+
+A column of `labels` costs one parse in Python for each distinct value. Dozens of dense, independent labels would make most values distinct, and ingest slow. That was not measured.
