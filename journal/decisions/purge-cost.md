@@ -69,4 +69,4 @@ The CPU time did not fall. A store needs the same for 49 users (101 against 98 m
 300 ms a shard, of which Arrow's Parquet writer takes 90. Only a writer of our own would avoid that.
 
 `tests/services/store/test_overlays.py` crashes a store before each file operation. `experiments/overlay_power_loss.py` cut the power of an ext4 100 times during 754 purges: no confirmed
-version was lost, and no purged record returned. It ran before the syncs of a directory's holes were moved together.
+version was lost, and no purged record returned. A second run, on the final code, had 1,029 purges and the same result.

@@ -25,3 +25,15 @@ against its parent, so the cause is probably among the other changes. These are 
 - The trainers are forked, so their allocator settings and their first page faults may differ.
 
 Time those four alone before any other speed work.
+
+## The forked trainers are not the cause
+
+`experiments/wave_cpu.py --model logistic --shards 8 --users 390` ran on both versions at the same time and on the same four busy cores. For a shard, in five waves:
+
+| | 0.7.0 | Before the speed work |
+|---|---|---|
+| The trainer's CPU, ms | 129, 138, 139, 155, 167 | 140, 128, 149, 148, 159 |
+| Its page faults | 323, 830, 574, 202, 548 | 148, 985, 27, 1, 612 |
+| The store's CPU, ms | 42, 42, 40, 36, 44 | 37, 43, 45, 41, 46 |
+
+The ranges overlap, and `mallopt` sets the same thresholds after the fork. A difference of 5% could hide in this noise, and one of 19% could not. Note that the runs above used `logistic`, not the default model.

@@ -1,0 +1,76 @@
+# A full shard's job, against its roofline
+
+## Problem
+
+A wave of 500,000 accounts on a billion records is 85 jobs on each machine, each of 244,000 records in 36 slices. With `subword`, a job cost the trainer 137 ms, and the store,
+the reducer and the ledger another 52. In a profile of them all, the kernel was 42%, the interpreter 17%, the system 19%, and `memset` and `memmove` 9%.
+
+Unless a table says otherwise, the figures are CPU times on a shared 32-core Emerald Rapids machine, whose speed varied by 2x. So variants ran alternately on one core, 15 times each.
+
+## Roofline
+
+A record has 81 bytes and about 92 features, and an estimated 30% of the records update their rows.
+
+| Step | Limit | ms |
+|---|---|---|
+| Features: 20 MB in five vector passes | About 100 instructions for 64 bytes | 8 |
+| Scores: 20 million random rows of 1 MiB | Misses of the L1 cache, about 2.5 cycles each | 18 |
+| Updates: 6.5 million rows, with two stores each | Stores | 9 |
+| Read and verify 30 MB | 6 GB/s for a core | 6 |
+| Checkpoints: compare 36 MiB; hash, copy twice and clear twice 18 MB | The L3 cache and memory | 12 |
+| Tombstones, slice digests, export | | 5 |
+| **A job, with its store** | | **58** |
+
+That is 0.31 s for the medium wave on 24 slots, and 0.7 s for a large machine with 7 free cores, before admission and publication. With both threads of each core busy, expect 1.5 times as much.
+
+## The kernel
+
+Weights are the same bit for bit. The tweets are the 24,783 of Davidson et al., ten times over; nothing was tuned to them.
+
+| Least / median ms | Synthetic | Tweets |
+|---|---|---|
+| Before | 61 / 75 | 68 / 76 |
+| The canonical form from bit masks and a byte compress; words hashed eight at a time | 54 / 57 | 58 / 86 |
+| And: constant item sizes, one horizontal sum for a text, scores from the block's flat lists, a bound before the sigmoid | 48 / 59 | 52 / 57 |
+| A second session, on a busier machine: before; after | 87 / 102; 63 / 73 | 97 / 115; 68 / 78 |
+| The same, compiled for Haswell | 90 / 104; 83 / 98 | 90 / 117; 88 / 101 |
+
+- **The canonical form** had a loop over tokens, for the rule that joins single letters. An addition now carries each letter's bit through the gap after it, so only a pair of letters costs a branch. By itself
+  that pass fell from 14 to 7 ms. `vpcompressb` needs AVX-512. Without it a branchless loop gives the same bytes, and the tests pin both.
+- **Numba's `array.itemsize` is a run-time value**, so every address took a multiplication. Only the disassembly showed it.
+- **Most records of label 0 are omitted by one comparison.** The error is below `exp(logit)`, and a lower bound of the draw's logarithm comes from its bits. That took the sigmoid's latency off the mispredicted branch.
+- **No gain:** AVX-512 gathers (48 against 48 ms, on Intel too), and a huge page for the rows (70 against 71). The scores are now a third of the kernel, and bound by L1 misses.
+- **Cached features were not built.** They now cost 14 ms to compute. As 18-bit values they are 50 MB more to read, verify, replicate and purge, which by estimate costs as much.
+- **Reusing the previous job's decisions** would skip most scores. But after an erasure every weight differs a little, so no exact bound exists, and the decisions are derived from erased records.
+
+## Checkpoints
+
+`subword` marked every row of a slice of 2,000 records or more, so each checkpoint was the whole state. **Wrong guess**, in that code: that such a slice changes most rows. It changes 35%. One pass now
+compares the state with a copy and compresses the changed rows. Every ninth checkpoint is whole, which bounds a load at 4 MB.
+
+| For a shard | Before | After |
+|---|---|---|
+| Checkpoints: in memory, and later on the disk | 38 MB | 18 MB |
+| The trainer's time for them, in one profile each | 24 ms | 25 ms |
+
+So the gain is the store's and the disk's.
+
+Marking rows in the kernel would cost about as much as the comparison: 6.5 million updates of a bitmap.
+
+**Not built:** a checkpoint at fewer boundaries, because an erasure must replay only from its own slice. Nor a handover of buffers without a copy. With the smaller checkpoints it would save about 5 ms, and it
+needs a protocol of ownership ([memory first](memory-first.md)). Mapped segments [gained nothing](job-data-path.md) once they were guarded, and an [overlay](purge-cost.md) would have to be assembled anyway.
+
+## Costs that grew with the wave
+
+With 500,000 tombstones in three runs, a job looked up every record in each run (11 ms, now 7: each user of a segment once, in a vectorized loop). It also copied and verified the origin of every tombstone
+of the wave, to find its own. A run now keeps the shard indexes that it has read, at 2 bytes each, so that search takes 0.4 ms.
+
+## Pipelined jobs
+
+A job gave up the compute lock at each wait, and got it back in no particular order. With full shards in a pipeline, each of its three last waits could then last a whole later job. The lock now goes to
+the earliest attempt, and its holder yields between slices. This follows from reading the code, and was not timed by itself.
+
+## What remains
+
+Beside a kernel of 86 ms on the busy machine, a profile had: reading and verifying 14, the checkpoints 25, tombstones 15, and the merge of the last slice's new records 8. A job that retrains only
+the last slice takes 15 ms, of which the kernel is 5 and no other step more than 2. It was left as it is, and so was compaction during an import.
