@@ -75,7 +75,7 @@ The kernel alone is 2.8 times slower, and more in a job, probably because each c
 | Align it to a huge page | 125 ms at 18 bits, and no gain at 16. Not kept. |
 | Prefetch the next record's rows into L2 | No gain: 158 ms against 142, and 136 against 134 if aligned. The loads of one record are independent, and already overlap. |
 | Export and sum the codes by label, and interleave only the served weights | Kept: replacing a voter took 30 ms, and now takes 12. |
-| A template for the reply to one text, cached by its combination of labels | Kept. It was not timed by itself. |
+| A template for the reply to one text, cached by its combination of labels | Kept: 2.9 µs against 7.8. |
 | One count for all labels, and 16-bit weights, in 4.5 MiB | Not built. A campaign's records are negatives of the other labels, so its features would no longer stay rare, which is what gives them their large step. |
 | A checkpoint only after every few slices | Not built. It could save about a quarter of a wave, but a delta needs its predecessor, and each checkpoint would be a full one of 8 MiB. It is the next thing to try. |
 
