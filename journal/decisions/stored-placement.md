@@ -66,4 +66,7 @@ With four zones, a vacancy can go to only two of them, so step 2 leaves some imb
 
 Giving zones to 16 running nodes, one at a time, moves 30% of the copies in all, against 72%.
 
+On real processes (`journal/experiments/placement_cluster.py`; six nodes in three zones, 96 shards, counted from the files), a seventh node
+moved 32 of 288 copies and a removal 32. Both are the minimum.
+
 A replacement under the same name moves nothing but the repair. One under a new name is an addition and a removal, and so moves two nodes' worth.

@@ -384,6 +384,10 @@ class Readiness(Struct, frozen=True):
     ready: bool
 
 
+class StopPermission(Struct, frozen=True):
+    stoppable: bool
+
+
 class RemovedNode(Struct, frozen=True):
     removed: str
 

@@ -46,6 +46,7 @@ COMMANDS = (
     ("backup", "backup", "Write the records, models and ledger to a directory."),
     ("restore", "restore", "Rebuild a stopped cluster from its disks or a backup, and keep its erasures."),
     ("accept-recovery", "accept_recovery", "Print what the last recovery lost, and clear its health problem."),
+    ("drain", "drain", "Move a running node's copies and quorum seat to the other nodes."),
     ("remove-node", "remove_node", "Declare a node's disk destroyed."),
     ("quorum", "quorum", "Add or remove a member of the quorum, or resume it with one absent."),
 )

@@ -1,16 +1,10 @@
 """`expunge remove-node`."""
 
-import sys
 import time
 
-from expunge.cli.commands.status import HEALTH_POLL_SECONDS, fetch_problems, format_problems
 from expunge.cli.connection import DEFAULT_CONNECTION, ConnectionOptions, open_client
+from expunge.cli.copy_progress import check_wait_seconds, wait_for_copies
 from expunge.cli.output import print_result
-from expunge.client.sync_client import Client
-from expunge.errors import InvalidInputError, UnavailableError
-
-# A new leader has yet to learn which copies are missing.
-_COPYING_CODES = ("node_draining", "copies_missing", "objects_lost", "new_leader")
 
 
 def run_remove_node(
@@ -30,25 +24,9 @@ def run_remove_node(
     json
         Print the result as JSON.
     """
-    if not wait_seconds >= 0:
-        raise InvalidInputError(f"--wait-seconds must be at least 0, not {wait_seconds}")
+    check_wait_seconds(wait_seconds)
     with open_client(connection) as client:
         client.remove_node(name)
-        print(f"Waiting until the members have the copies of {name}.", file=sys.stderr)
-        _wait_for_copies(client, name, wait_seconds)
+        wait_for_copies(client, name, time.monotonic() + wait_seconds, counts_down_nodes=False)
     effect = "Purges no longer wait for it." if "@" in name else "It can rejoin only with an empty directory."
     print_result({"removed_node": name}, f"Removed {name}. {effect}", json)
-
-
-def _wait_for_copies(client: Client, name: str, timeout_seconds: float) -> None:
-    deadline = time.monotonic() + timeout_seconds
-    while True:
-        status, problems = fetch_problems(client)
-        if not (problems := [problem for problem in problems if status is None or problem.code in _COPYING_CODES]):
-            return
-        if time.monotonic() >= deadline:
-            raise UnavailableError(
-                f"the removal of {name} continues, and its copies are not all made after {timeout_seconds:g} s. Delete"
-                f" no disk while `expunge status` shows one of these: {format_problems(problems)}"
-            )
-        time.sleep(HEALTH_POLL_SECONDS)

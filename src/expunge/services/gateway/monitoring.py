@@ -8,13 +8,14 @@ from msgspec import Struct
 from starlette.requests import Request
 from starlette.responses import Response
 
-from expunge.api import ActivityHistory, Liveness, Readiness
+from expunge.api import ActivityHistory, Liveness, Readiness, StopPermission
 from expunge.errors import NotFoundError, UnavailableError
 from expunge.services.gateway.activity import ActivityRecorder
 from expunge.services.gateway.context import GatewayContext
 from expunge.services.gateway.http import Endpoint, create_json_response, decode_query
 from expunge.services.gateway.metrics import GatewayMetrics
 from expunge.services.gateway.node_readiness import NodeReadiness
+from expunge.services.gateway.stop_probe import StopProbe
 from expunge.services.openapi import Contract, create_document
 from expunge.services.predictor.operations import METRICS_CONTRACT, list_operations
 
@@ -53,12 +54,14 @@ class MonitoringRoutes:
         page_directory = files(__package__) / "status_page"
         self._page_files = {name: (page_directory / name).read_bytes() for name in PAGE_MEDIA_TYPES}
         self.node_readiness = NodeReadiness(context.settings)
+        self._stop_probe = StopProbe(context.leader, context.settings.node)
         self.activity = ActivityRecorder(context.leader)
         self.metrics = GatewayMetrics(context.leader, context.ledger, context.settings)
         self.endpoints = [
             *other_endpoints,
             Endpoint("GET", "/health/live", None, self.check_liveness, Contract(Liveness)),
             Endpoint("GET", "/health/ready", None, self.check_readiness, Contract(Readiness)),
+            Endpoint("GET", "/health/stoppable", None, self.check_stop_permission, Contract(StopPermission)),
             Endpoint("GET", "/metrics", "monitor", self.metrics.get_metrics, METRICS_CONTRACT),
             Endpoint(
                 "GET", "/v1/activity", "monitor", self.get_activity, Contract(ActivityHistory, query=ActivityQuery)
@@ -81,6 +84,12 @@ class MonitoringRoutes:
         if reason := self.node_readiness.get_wait_reason():
             raise UnavailableError(f"the node has not caught up: {reason}")
         return create_json_response(Readiness(True))
+
+    async def check_stop_permission(self, request: Request) -> Response:
+        """Succeed while the cluster keeps serving, and keeps two copies of everything, if this node stops."""
+        if reason := await self._stop_probe.find_blocker():
+            raise UnavailableError(f"the node must keep running: {reason}")
+        return create_json_response(StopPermission(True))
 
     async def get_activity(self, request: Request) -> Response:
         """Return the voters, the erasure queue and the prediction rate for each second of up to the last hour."""
