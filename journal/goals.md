@@ -36,7 +36,7 @@ Python loops. Each ingest now waits for a write to the ledger archive, which add
 | Fleet: 5,000,000 accounts | 59 s at 160 nodes, and an election | 15 s, with none | Not measured |
 | Fleet: wait of a request without a version token | 104 ms | 15 ms | Not measured |
 | Medium at 100 erasures a second for 15 minutes: purge p99; mean share voting | Up to 311 s; 94% (32 shards, 6 slots) | 30 s; 97% | Not measured |
-| Bytes written to purge 49 users from a production shard, all copies | 100 MB | 20 MB | Not measured |
+| Bytes written to purge 49 users from a production shard, all copies | 100 MB | 20 MB | **Nearly met for a first purge, missed for a series:** 23 MB at the device (18 in the files) against 101, and a mean of 40 over 12 purges in a row. One store on ext4, times three ([entry](decisions/purge-cost.md)). |
 | Import until trained, production | 380 s (0.3.0) | 190 s | Not measured |
 | Records a second on one gateway core, in Arrow bodies of 100 | 3,800 | 40,000 | Met in one run each, on a busy machine: 43,000 with 21 connections to a gateway, 66,000 with 64, and 10,500 with one ([entry](decisions/small-ingests.md)) |
 
