@@ -106,6 +106,7 @@ before the split into subpackages.
 - [One scheduler](decisions/one-scheduler.md)
 - [The node agent, and the leader's fan-out](decisions/node-agent.md)
 - [Steady erasures are not a wave](decisions/steady-erasures.md)
+- [Several retrains in one trainer](decisions/wave-pipeline.md)
 - [Placement, shard count and slices: their effect on recovery](decisions/placement-and-slices.md)
 - [Slice length, time slices and the training schedule](decisions/slice-schedules.md)
 - [Workers](decisions/workers.md)

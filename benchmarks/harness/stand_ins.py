@@ -394,7 +394,7 @@ class StandInNode:
         trainer_id, nodes_digest = f"{self._node.name}/{secrets.token_hex(8)}", b""
         attempts: dict[int, asyncio.Task[None]] = {}
         offers: dict[int, protocol.OfferedJob] = {}
-        should_offer = True
+        should_offer, core_lock = True, asyncio.Lock()
         while True:
             offered = tuple(offers.values()) if should_offer else None
             poll = protocol.PollJobs(trainer_id, self._node.name, list(attempts), offered, nodes_digest=nodes_digest)
@@ -405,9 +405,11 @@ class StandInNode:
                     attempts.pop(attempt_id).cancel()
                     offers.pop(attempt_id, None)
                 for job in assignment.new_jobs:
-                    attempts[job.attempt_id] = self.start_task(self._run_job(leader, job, offers))
+                    attempts[job.attempt_id] = self.start_task(self._run_job(leader, job, offers, core_lock))
 
-    async def _run_job(self, leader: LeaderCaller, job: protocol.Job, offers: dict[int, protocol.OfferedJob]) -> None:
+    async def _run_job(
+        self, leader: LeaderCaller, job: protocol.Job, offers: dict[int, protocol.OfferedJob], core_lock: asyncio.Lock
+    ) -> None:
         shared, snapshot = self._shared, job.snapshot
         shard_index, fields = snapshot.shard_index, {}
 
@@ -427,7 +429,8 @@ class StandInNode:
             is_due = shared.erasures["scheduled_time"][indexes] <= time.monotonic()
             seconds = ERASURE_JOB_SECONDS if is_due.any() else INGEST_JOB_SECONDS
             self._counts[Count.ERASURE_JOBS if is_due.any() else Count.INGEST_JOBS] += 1
-            await asyncio.sleep(0.9 * seconds * random.uniform(0.85, 1.15))
+            async with core_lock:  # A trainer's pipelined jobs share its core.
+                await asyncio.sleep(0.9 * seconds * random.uniform(0.85, 1.15))
             if job.should_announce_end and not job.is_pipelined:
                 self.start_task(self._try_call(leader, protocol.AnnounceJobEnd(job.attempt_id)))
             await asyncio.sleep(0.1 * seconds)

@@ -139,7 +139,12 @@ class ControlDriver:
         return erasure.id
 
     def list_jobs(self):
-        return [job for trainer in self.machine.trainers.trainers.values() for job in trainer.slots.values()]
+        """Return the jobs that compute now. A trainer computes its pipelined jobs one at a time, oldest first."""
+        jobs = []
+        for trainer in self.machine.trainers.trainers.values():
+            jobs += [job for job in trainer.list_jobs() if job.is_pipelined][:1]
+            jobs += [job for job in trainer.slots.values() if not job.is_pipelined]
+        return jobs
 
     def create_result(self, job):
         snapshot, prefix = job.snapshot, f"shard-{job.snapshot.shard_index}/{job.attempt_id}"

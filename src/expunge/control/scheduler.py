@@ -62,7 +62,7 @@ JOB_OVERHEAD_SECONDS = 0.04
 DISPATCH_SECONDS = 0.2
 # A job up to this long may be repeated: on another node if it is late, or for an individual erasure.
 MAX_SHORT_JOB_SECONDS = 5
-# A trainer gets several jobs at once only for shards up to this size.
+# A trainer gets as many jobs at once as it can hold only for shards up to this size.
 MAX_PIPELINED_RECORDS = 5000
 # Reading a record from another node takes about this long.
 REMOTE_READ_SECONDS_PER_RECORD = 2e-6
@@ -300,7 +300,9 @@ def is_speculation_due(shard: Shard, attempt: Attempt, expected_seconds: float, 
     """A long job gets no speculative attempt: the timeout of a dead trainer costs it little, and a second run much."""
     if shard.speculative_attempt is not None or expected_seconds > MAX_SHORT_JOB_SECONDS:
         return False
-    return now >= max(attempt.start_time, attempt.progress_time) + get_late_job_seconds(expected_seconds)
+    return now >= max(attempt.start_time + attempt.queue_seconds, attempt.progress_time) + get_late_job_seconds(
+        expected_seconds
+    )
 
 
 def get_late_job_seconds(expected_seconds: float) -> float:

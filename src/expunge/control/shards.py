@@ -13,8 +13,6 @@ Invariants, which `tests/support/invariants.py` checks:
 import math
 from collections.abc import Collection, Iterable, Mapping
 
-from msgspec.structs import replace
-
 from expunge.catalog import Catalog, create_default_catalog
 from expunge.config import Config
 from expunge.control.erasure.tracker import ErasureTracker
@@ -28,7 +26,6 @@ from expunge.control.scheduler import (
     get_train_attempt,
     is_audit_overdue,
     is_restart_allowed,
-    is_shorter_than_dispatch,
 )
 from expunge.control.state.entities import SHARD_PREFIX, Attempt, HeaderRecord, Shard, ShardRecord, get_shard_key
 from expunge.control.state.shard_table import CATALOG_KEY, ShardTable
@@ -161,14 +158,10 @@ class ShardTransitions:
     def open_attempt(self, shard: Shard, job: Job, now: float) -> Attempt:
         if job.kind == "train":
             shard.retained_model = None
-        if job.kind == "train" and shard.is_in_wave and is_shorter_than_dispatch(shard):
-            job = replace(job, is_pipelined=True)
         trainer = self._trainers.select_trainer(shard, job, now)
         self._trainers.assign_job(shard, job, trainer)
         shard.attempt = Attempt(job, trainer.id, now)
         self._trainers.attempts.add_attempt(shard, shard.attempt)
-        if job.is_pipelined:
-            self._trainers.release_slot_early(shard.attempt)
         return shard.attempt
 
     def request_migration(self, shard: Shard, now: float) -> None:

@@ -42,6 +42,8 @@ class SimulatedTrainers:
         self._slice_count = population.layout.slice_count
         self._finish_times: list[tuple[float, int]] = []
         self._last_attempt_id = 0
+        # By trainer id, when its last pipelined job stops computing.
+        self._pipeline_times: dict[str, float] = {}
         self.shards = [SimulatedShard(self._slice_count) for _ in population.shard_costs]
         trainer_ids = map(str, range(population.layout.slot_count))
         self.polls = {trainer_id: protocol.PollJobs(trainer_id, "node", []) for trainer_id in trainer_ids}
@@ -80,6 +82,7 @@ class SimulatedTrainers:
                 )
                 continue
             self.finished_job_count += 1
+            trained_slice_count = self._slice_count - self.shards[snapshot.shard_index].valid_slice_count
             self.shards[snapshot.shard_index].valid_slice_count = self._slice_count
             shard = machine.shards[snapshot.shard_index]
             yield protocol.FinishShardJob(
@@ -90,6 +93,7 @@ class SimulatedTrainers:
                 has_erased_records=bool(shard.unclean) and shard.unclean[0].sequence <= snapshot.erasure_sequence,
                 model=formats.ModelReference(REFERENCE, b"", snapshot.erasure_sequence, snapshot.batch_number, 1),
                 slice_count=shard.record.slice_count,
+                trained_slice_count=trained_slice_count,
             )
 
     def follow_assignments(self, machine: ControlMachine) -> None:
@@ -103,7 +107,11 @@ class SimulatedTrainers:
             attempt = open_shards[attempt_id].attempt if attempt_id in open_shards else None
             if attempt is not None and attempt.trainer_id in self.polls:
                 self.running_jobs[attempt_id] = RunningJob(attempt.job, attempt.trainer_id, machine.now)
-                heapq.heappush(self._finish_times, (machine.now + self._start_job(attempt.job), attempt_id))
+                finish_time = machine.now + self._start_job(attempt.job)
+                if attempt.job.is_pipelined:  # A trainer computes these one at a time, and overlaps their overheads.
+                    finish_time += max(0, self._pipeline_times.get(attempt.trainer_id, 0) - machine.now)
+                    self._pipeline_times[attempt.trainer_id] = finish_time - JOB_OVERHEAD_SECONDS
+                heapq.heappush(self._finish_times, (finish_time, attempt_id))
         self._last_attempt_id = machine.header.reserved_attempt_id
 
     def kill_trainer(self, trainer_id: str, now: float) -> None:

@@ -17,7 +17,9 @@ JOB_SECONDS = 0.3
 
 @pytest.fixture
 def driver():
-    return ControlDriver(SHARD_COUNT, trainer_count=16, node_count=4, training_seconds=JOB_SECONDS)
+    driver = ControlDriver(SHARD_COUNT, trainer_count=16, node_count=4, training_seconds=JOB_SECONDS)
+    driver.start_times = {}  # When each running job started to compute.
+    return driver
 
 
 def run_jobs(driver, seconds, slow_names=()):
@@ -26,12 +28,15 @@ def run_jobs(driver, seconds, slow_names=()):
     for _ in range(round(seconds / 0.1)):
         shards = driver.machine.trainers.open_shards.values()
         attempts = [item for shard in shards for item in (shard.attempt, shard.speculative_attempt) if item]
-        attempts = [item for item in attempts if item.result is None and item.trainer_id in driver.trainer_ids]
+        jobs = {job.attempt_id for job in driver.list_jobs()}
+        attempts = [item for item in attempts if item.job.attempt_id in jobs and item.trainer_id in driver.trainer_ids]
+        start_times = driver.start_times = {item: driver.start_times.get(item, driver.now) for item in attempts}
         peak_counts |= Counter(driver.node_names[item.trainer_id] for item in attempts if item.job.kind == "train")
         finished_jobs = {
             item.job.snapshot.shard_index: item.job
             for item in attempts
-            if driver.now - item.start_time >= (2 if driver.node_names[item.trainer_id] in slow_names else JOB_SECONDS)
+            if driver.now - start_times[item]
+            >= (2 if driver.node_names[item.trainer_id] in slow_names else JOB_SECONDS)
         }
         driver.run_iteration(*map(driver.create_result, finished_jobs.values()))
         driver.advance_time(0.1)
@@ -43,8 +48,18 @@ def list_slow_node_messages(driver, code="node_slow"):
     return [problem.message for problem in problems if problem.code == code]
 
 
-def test_slow_node_is_named_and_runs_one_job_at_a_time_until_it_recovers(driver):
+def test_slow_node_gets_no_job_of_a_wave(driver):
     driver.erase(*range(SHARD_COUNT))
+    run_jobs(driver, 40, slow_names=["node-1"])
+    erasure_id = driver.erase(*range(SHARD_COUNT))
+    assert run_jobs(driver, 5, slow_names=["node-1"]) == {"node-0": 4, "node-2": 4, "node-3": 4}
+    run_jobs(driver, 5, slow_names=["node-1"])
+    assert driver.get_state(erasure_id) == "retrained"
+
+
+def test_slow_node_is_named_and_runs_one_job_at_a_time_until_it_recovers(driver):
+    driver.ingest_batch(range(SHARD_COUNT), is_bulk=True)
+    driver.advance_time(1.1)
     run_jobs(driver, 2.5, slow_names=["node-1"])
     (message,) = list_slow_node_messages(driver)
     assert "node-1" in message

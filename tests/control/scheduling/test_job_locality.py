@@ -17,14 +17,14 @@ def is_local(driver, trainer, job):
 
 
 def run_wave(driver, slow_node_name=None):
-    """Each round finishes a job in every slot, or in every second round on the slow node. Return both counts."""
+    """Each round finishes the oldest job of every trainer, or in every second round on the slow node. Return both counts."""
     driver.erase(*range(len(driver.machine.shards)))
     round_count = remote_count = 0
     while driver.machine.erasures.untrained_shards:
         round_count += 1
         results = []
         for trainer in driver.machine.trainers.trainers.values():
-            job = trainer.slots.get(SlotKind.TRAINING)
+            job = next((job for job in trainer.list_jobs() if job.kind == "train"), None)
             if job and (trainer.node_name != slow_node_name or round_count % 2 == 0):
                 remote_count += not is_local(driver, trainer, job)
                 results.append(driver.create_result(job))

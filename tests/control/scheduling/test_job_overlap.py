@@ -50,14 +50,26 @@ def test_announced_audit_has_no_slot_for_an_erasure_to_take():
 
 
 @pytest.mark.parametrize(
-    ("record_count", "training_seconds", "expected_count"), [(300, 0.001, 8), (300, 1, 1), (10**5, 0.02, 1)]
+    ("record_count", "training_seconds", "expected_count"), [(300, 0.001, 8), (300, 1, 1), (10**5, 0.2, 3)]
 )
-def test_wave_gives_a_trainer_several_jobs_at_once_only_if_they_are_tiny(
+def test_wave_gives_a_trainer_all_tiny_jobs_at_once_and_a_third_of_the_short_ones(
     record_count, training_seconds, expected_count
 ):
     driver = ControlDriver(trainer_count=1, record_count=record_count, training_seconds=training_seconds)
     driver.erase(*list(range(8)) * 8)
     assert len(list_assigned_ids(driver)) == expected_count
+
+
+def test_trainer_holds_fewer_jobs_as_the_queue_shortens():
+    driver = ControlDriver(shard_count=32, trainer_count=2, record_count=10**5, training_seconds=0.2)
+    erasure_id, job_counts = driver.erase(*range(32)), []
+    while jobs := [job for job in driver.list_jobs() if job.kind == "train"]:
+        job_counts.append(len(list_assigned_ids(driver)))
+        driver.run_iteration(*map(driver.create_result, jobs))
+    assert job_counts == sorted(job_counts, reverse=True)
+    assert (job_counts[0], job_counts[-1], len(job_counts)) == (6, 1, 16), "no trainer is idle before the last round"
+    driver.advance_time(TICK_SECONDS)
+    assert driver.get_state(erasure_id) == "retrained"
 
 
 def test_job_for_live_records_needs_only_its_assignment_and_its_report():

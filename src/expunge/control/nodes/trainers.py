@@ -113,6 +113,7 @@ class TrainerPool:
         self._outcomes = JobOutcomes()
         self._node_penalty_end_times: dict[str, float] = {}
         self.slow_node_names: frozenset[str] = frozenset()
+        self._is_wave_running = False
 
     # Trainers
 
@@ -165,25 +166,37 @@ class TrainerPool:
         trainer.is_suspended = True
         self._update_free_slots(trainer)
 
+    def set_wave_running(self, is_wave_running: bool, now: float) -> None:
+        self._is_wave_running = is_wave_running
+        if self.slow_node_names:
+            self.reconcile_trainers(now)
+
     def reconcile_trainers(self, now: float) -> None:
-        """Suspend the unresponsive trainers, and all but one of each slow node, whose jobs show when it recovers."""
+        """Suspend the unresponsive trainers, and those of the slow nodes.
+
+        Outside a wave, whose last job it would run, a slow node keeps one, so that its jobs show when it recovers.
+        """
         for attempt, shard in self.list_late_attempts(now):
-            if not attempt.has_outcome and is_overdue(now - attempt.start_time, self.estimate_job_seconds(shard)):
+            seconds = now - attempt.start_time - attempt.queue_seconds
+            if not attempt.has_outcome and is_overdue(seconds, self.estimate_job_seconds(shard)):
                 self.record_outcome(shard, attempt, now, was_overdue=True)
         previous_slow_names, self.slow_node_names = self.slow_node_names, frozenset(self._outcomes.list_slow_nodes(now))
         trainers: dict[str, Trainer] = {}
         for name in sorted(previous_slow_names | self.slow_node_names):
             trainers |= self._node_trainers.get(name, {})
         trainers |= {trainer.id: trainer for trainer in self._list_silent_trainers(now)}
-        active_slow_names = set()
+        # The slow nodes that get no further trainer.
+        excluded_names = set(self.slow_node_names if self._is_wave_running else ())
+        if excluded_names >= self._node_trainers.keys():
+            excluded_names.clear()
         for trainer in trainers.values():
             is_silent = now > trainer.contact_time + UNRESPONSIVE_SECONDS
             if not is_silent and trainer.id in self._silent_trainers:
                 del self._silent_trainers[trainer.id]
                 self._contact_timers.set_timer(trainer.id, trainer.contact_time + UNRESPONSIVE_SECONDS)
-            is_suspended = is_silent or trainer.node_name in active_slow_names
+            is_suspended = is_silent or trainer.node_name in excluded_names
             if not is_suspended and trainer.node_name in self.slow_node_names:
-                active_slow_names.add(trainer.node_name)
+                excluded_names.add(trainer.node_name)
             if is_suspended != trainer.is_suspended:
                 trainer.is_suspended = is_suspended
                 self._update_free_slots(trainer)
@@ -299,8 +312,8 @@ class TrainerPool:
         return shard.last_node_name if shard.last_node_name in self.list_segment_nodes(shard) else ""
 
     def can_read_locally(self, shard: Shard) -> bool:
-        """Return whether any trainer, free or not, has the shard's segments on its own node."""
-        owner_names = self.list_segment_nodes(shard)
+        """Return whether any trainer that is not slow, free or not, has the shard's segments on its own node."""
+        owner_names = set(self.list_segment_nodes(shard)) - self.slow_node_names
         return self._are_segments_on_nodes and not self._node_trainers.keys().isdisjoint(owner_names)
 
     def select_trainer(self, shard: Shard, job: Job, now: float) -> Trainer:
@@ -419,7 +432,7 @@ class TrainerPool:
 
     def record_job_duration(self, shard: Shard, attempt: Attempt, now: float) -> None:
         """Record the time from the assignment of a train job to its report."""
-        seconds = now - attempt.start_time
+        seconds = max(0, now - attempt.start_time - attempt.queue_seconds)
         if shard.untrained and shard.is_promoted and not attempt.is_adopted:
             self._job_durations.append(seconds)
             self._median_job_seconds = None

@@ -23,6 +23,7 @@ from expunge.control.scheduling.erasure_load import ErasureLoad
 from expunge.control.scheduling.fair_queue import FairQueue
 from expunge.control.scheduling.fences import FencePolicy
 from expunge.control.scheduling.job_classes import ELIGIBLE_CLASSES, JOB_CLASSES, ClusterConditions, JobClass
+from expunge.control.scheduling.pipelines import JobPipelines
 from expunge.control.scheduling.resource_waits import ResourceWaits
 from expunge.control.scheduling.waiting_shards import create_arrival_priority
 from expunge.control.shards import ShardTransitions
@@ -69,6 +70,7 @@ class Dispatcher:
         self._unix_time = 0.0
         self._reconcile_time = self._steady_fence_time = -math.inf
         self._ingest_jobs_per_second: float = scheduler.INGEST_JOBS_PER_SECOND
+        self._pipelines = JobPipelines(trainers)
         self._load = ErasureLoad(self.conditions, erasures, trainers)
         # The shards whose ready times assumed a wave or steady erasures.
         self._deferred_shards: dict[Shard, None] = {}
@@ -157,6 +159,9 @@ class Dispatcher:
         conditions = self.conditions
         was_wave_running, was_steady = conditions.is_wave_running, conditions.are_erasures_steady
         self._load.update_conditions(admitted_erasures, shards)
+        if was_wave_running != conditions.is_wave_running:
+            self._pipelines.reset_estimate()
+            self._trainers.set_wave_running(conditions.is_wave_running, conditions.now)
         if was_wave_running > conditions.is_wave_running or was_steady != conditions.are_erasures_steady:
             self._transitions.changed_shards.update(self._deferred_shards)
             self._deferred_shards = {}
@@ -170,9 +175,10 @@ class Dispatcher:
         # From a quarter of MAX_UNCOMPACTED_BATCHES on, each shard would get a rewrite job as well.
         has_many_batches = scheduler.SLACK_FACTOR * conditions.batch_count >= MAX_UNCOMPACTED_BATCHES // 4
         self._ingest_jobs_per_second = job_rate / (1 if has_many_batches else conditions.ingest_delay_factor)
+        conditions.node_count = self._trainers.count_nodes()
         conditions.version_interval_seconds = max(
             scheduler.MIN_VERSION_INTERVAL_SECONDS,
-            scheduler.VERSION_INTERVAL_SECONDS_PER_NODE * self._trainers.count_nodes(),
+            scheduler.VERSION_INTERVAL_SECONDS_PER_NODE * conditions.node_count,
         )
         conditions.unpromoted_schedule = scheduler.create_ingest_schedule(len(self._shards) - len(promoted))
         margin_seconds = scheduler.get_margin_seconds(self._config.erasure.deadline_seconds)
@@ -296,8 +302,11 @@ class Dispatcher:
     # Jobs
 
     def _release_jobs(self) -> None:
-        for attempt in self._trainers.take_released_attempts():
-            self._queues[JOB_SLOT_KINDS[attempt.job.kind]].release_job(attempt)
+        while attempts := self._trainers.take_released_attempts():
+            waiting_count = self._count_waiting_shards(job_classes.RETRAIN)
+            for attempt in attempts:
+                self._queues[JOB_SLOT_KINDS[attempt.job.kind]].release_job(attempt)
+                self._pipelines.record_release(attempt, waiting_count)
 
     def _start_job(self, shard: Shard, job_class: JobClass) -> Attempt | None:
         conditions = self.conditions
@@ -315,7 +324,12 @@ class Dispatcher:
         self.started_job_counts[job_class.name] += 1
         for queue in self._queues.values():
             queue.record_start(shard, job.kind)
-        return self._transitions.open_attempt(shard, job, conditions.now)
+        waiting_count = self._count_waiting_shards(job_classes.RETRAIN)
+        if self._pipelines.should_pipeline_job(shard, job, waiting_count):
+            job = replace(job, is_pipelined=True)
+        attempt = self._transitions.open_attempt(shard, job, conditions.now)
+        self._pipelines.record_start(shard, attempt, waiting_count)
+        return attempt
 
     def _start_speculative_attempts(self) -> None:
         """Use the slots that no other job needs to repeat late erasure jobs, and a slow node's, on another node."""

@@ -40,6 +40,7 @@ class ClusterConditions:
     are_erasures_steady: bool = False
     are_retrains_held: bool = False
     waiting_retrain_count: int = 0
+    node_count: int = 0
     version_interval_seconds: float = scheduler.MIN_VERSION_INTERVAL_SECONDS
     # The rate limit makes the time between a shard's ingest jobs this many times the interval of its schedule.
     ingest_delay_factor: float = 1

@@ -26,6 +26,9 @@ INTERVAL_TO_LOAD_TIME_RATIO = 4
 # bytes however little it changes (journal/decisions/striped-sums.md).
 MAX_INGEST_INTERVAL_SECONDS = 1
 INGEST_INTERVAL_TO_LOAD_TIME_RATIO = 16
+# Above this many nodes, that limit grows in proportion to them, up to this factor.
+INGEST_INTERVAL_NODE_COUNT = 24
+MAX_INGEST_NODE_FACTOR = 2.5
 # A group is committed after this time if half of the predictors have loaded it, so that it can become active at once.
 # The model of an individual erasure does not wait for any.
 MAX_PREFETCH_SECONDS = 1
@@ -208,8 +211,9 @@ class ModelPublisher:
         )
 
     def _compute_ingest_interval_seconds(self) -> float:
-        """The limit grows with the time between a shard's ingest jobs, to which it adds little."""
-        max_seconds = MAX_INGEST_INTERVAL_SECONDS * self._conditions.ingest_delay_factor
+        """The limit grows with the time between a shard's ingest jobs, and with the nodes that pay for a version."""
+        node_factor = min(self._conditions.node_count / INGEST_INTERVAL_NODE_COUNT, MAX_INGEST_NODE_FACTOR)
+        max_seconds = MAX_INGEST_INTERVAL_SECONDS * max(self._conditions.ingest_delay_factor, node_factor)
         return min(INGEST_INTERVAL_TO_LOAD_TIME_RATIO * self._load_seconds, max_seconds)
 
     def _list_individual_attempts(self) -> list[tuple[Attempt, Shard]]:

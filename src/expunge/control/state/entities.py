@@ -165,6 +165,8 @@ class Attempt:
     job: Job
     trainer_id: str
     start_time: float
+    # How long it was expected to wait behind its trainer's earlier jobs.
+    queue_seconds: float = 0
     # When the job last committed checkpoints.
     progress_time: float = -math.inf
     # Set from the end of a train job until its model is published.
