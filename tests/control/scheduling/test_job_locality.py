@@ -17,7 +17,7 @@ def is_local(driver, trainer, job):
 
 
 def run_wave(driver, slow_node_name=None):
-    """Each round finishes the oldest job of every trainer, or in every second round on the slow node. Return both counts."""
+    """Each trainer finishes a job in each round, or in every second round on the slow node. Return both counts."""
     driver.erase(*range(len(driver.machine.shards)))
     round_count = remote_count = 0
     while driver.machine.erasures.untrained_shards:
