@@ -107,6 +107,8 @@ before the split into subpackages.
 - [The node agent, and the leader's fan-out](decisions/node-agent.md)
 - [Steady erasures are not a wave](decisions/steady-erasures.md)
 - [Several retrains in one trainer](decisions/wave-pipeline.md)
+- [What an acknowledgment waits for](decisions/acknowledgment-path.md)
+- [The leader's and the gateway's time in a wave](decisions/wave-admission.md)
 - [Placement, shard count and slices: their effect on recovery](decisions/placement-and-slices.md)
 - [Slice length, time slices and the training schedule](decisions/slice-schedules.md)
 - [Workers](decisions/workers.md)

@@ -18,8 +18,8 @@ from expunge.formats import VoterPage
 from expunge.models.base import unpack_texts
 from expunge.models.voter_ensemble import VoterEnsemble
 from expunge.protocol import PollVersion, ReleasePredictor
-from expunge.services.clock import LEASE_CLOCK
-from expunge.services.predictor import scoring
+from expunge.services.clock import LEASE_CLOCK, read_lease_clock
+from expunge.services.predictor import batcher, scoring
 from expunge.services.predictor.batcher import WaitLimits
 from expunge.services.predictor.weight_sharing import open_shared_file
 from expunge.storage.objects.interface import compute_digest
@@ -95,6 +95,40 @@ async def test_version_is_confirmed_only_when_it_is_loaded(tmp_path: Path) -> No
         gate.set()
         assert [(await task).parse_json()["version"] for task in waiting] == [version, version]
         await wait_until_async(lambda: plane.confirmed_version == version)
+
+
+async def test_predictor_whose_requests_all_wait_confirms_the_required_version_and_holds_older_tokens(tmp_path) -> None:
+    async with start_predictor(tmp_path) as running:
+        plane = running.plane
+        gate = plane.map_gates[(model := plane.create_model(9)).key] = asyncio.Event()
+        version = plane.commit_version({0: model})
+        plane.activate_version(version, min_version=version)
+        waiting = [asyncio.create_task(running.predict_texts(min_version=version))]
+        await wait_until_async(lambda: plane.confirmed_version == version)
+        waiting.append(asyncio.create_task(running.predict_texts(min_version=1)))
+        await wait_until_async(lambda: running.predictor._batcher.waiting_request_count == 2)
+        gate.set()
+        assert [(await task).parse_json()["version"] for task in waiting] == [version, version]
+
+
+async def test_predictor_keeps_its_version_for_a_client_that_still_uses_it(tmp_path, monkeypatch) -> None:
+    # Only the clock of the batcher is replaced, so that a pause of this process cannot look like a silent client.
+    now = read_lease_clock()
+    monkeypatch.setattr(batcher, "read_lease_clock", lambda: now)
+    async with start_predictor(tmp_path) as running:
+        plane = running.plane
+        gate = plane.map_gates[(model := plane.create_model(9)).key] = asyncio.Event()
+        version = plane.commit_version({0: model})
+        plane.activate_version(version, min_version=version)
+        waiting = asyncio.create_task(running.predict_texts(min_version=version))
+        await wait_until_async(lambda: running.predictor._lease.min_version == version)
+        for _ in range(5):
+            now += 0.6 * batcher.PROMISE_DELAY_SECONDS
+            assert (await running.predict_texts(min_version=1)).parse_json()["version"] == 1
+            running.predictor._batcher.check_waiting_requests()
+        assert plane.confirmed_version == 1
+        gate.set()
+        assert (await waiting).parse_json()["version"] == version
 
 
 async def test_slow_batch_delays_the_confirmation_but_not_other_requests(

@@ -172,6 +172,7 @@ _BUGS = {
         "P2 I6", Lease, "compute_expiry", lambda self, round_, granted_seconds, now: now + granted_seconds
     ),
     "no_lease_check": PlantedBug("P2 P6 I6", Lease, "is_held", lambda self, now: self.applied_version > 0),
+    "promise_ignored": PlantedBug("P2 P6 I6", Lease, "has_kept_promise", lambda self: True),
     "no_round_without_token": PlantedBug("P3", Lease, "has_checked_since", lambda self, number: True),
     "earlier_round_reused": PlantedBug("P3", Lease, "has_checked_since", join_running_round),
     "token_ignored": PlantedBug("P3", Lease, "has_reached", lambda self, min_version: True),

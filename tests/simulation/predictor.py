@@ -55,6 +55,8 @@ class Predictor(LeaderCaller):
         self._requests.append(WaitingRequest(min_version, self.lease.started_round_number, self.world.time, send_reply))
         self._answer_requests()
         if self._requests:
+            # The real predictor promises only after some time without an answer. Any time must be safe.
+            self.checker.counters["promised version"] += self.lease.promise_min_version()
             self._start_round()
 
     def stop_gracefully(self):
@@ -81,7 +83,7 @@ class Predictor(LeaderCaller):
             self._report_progress()
 
     def _start_round(self):
-        round_ = self.lease.start_round(self.lease.applied_version, self.read_clock())
+        round_ = self.lease.start_round(self.lease.get_min_served_version(), self.read_clock())
         self._sent_versions = (round_.request.confirmed_version, round_.request.proposed_version)
         self.checker.serving.check_proposal(round_.request.proposed_version)
         self._send_to_grantors(round_.request, lambda reply: self._handle_reply(round_, reply))
@@ -121,7 +123,7 @@ class Predictor(LeaderCaller):
 
     def _report_progress(self):
         lease, poll = self.lease, self._current_poll
-        if self._sent_versions != (lease.applied_version, lease.select_proposal()):
+        if self._sent_versions != (lease.get_min_served_version(), lease.select_proposal()):
             self._start_round()
         state = (lease.applied_version, lease.loaded_versions, lease.is_held(self.read_clock()))
         if poll is not None and state != (poll.applied_version, poll.loaded_versions, poll.has_lease):

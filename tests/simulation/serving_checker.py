@@ -77,7 +77,7 @@ class ServingChecker:
                 raise self._error_type("I6", f"{grantor_name} has {report=} while its predecessor's grants run")
         for predictor in self._cluster.predictors.values():
             has_grant = predictor.read_clock() < predictor.grant_end_times.get(grantor_name, 0)
-            if predictor.is_alive and has_grant and predictor.lease.applied_version < report.enforced_version:
+            if predictor.is_alive and has_grant and predictor.lease.get_min_served_version() < report.enforced_version:
                 raise self._error_type("I6", f"{grantor_name} has {report=}, and {predictor.name} has an older grant")
 
     # Availability

@@ -143,3 +143,30 @@ def test_grantor_starts_again_if_the_current_leader_has_lower_numbers():
     for now in (1, 2, 3):
         send_update(grantor, now)
     assert (grantor.min_version, grantor.compute_enforced_version(7)) == (1, 0)
+
+
+def test_promise_is_confirmed_extends_no_lease_and_is_kept_before_the_next():
+    lease = create_lease()
+
+    def run_round(now, min_version):
+        round_ = lease.start_round(lease.get_min_served_version(), now)
+        granted_seconds = 5 * (round_.request.confirmed_version >= min_version)
+        for name in NAMES:
+            lease.record_reply(round_, LeaseReply(name, 1, NAMES, min_version, min_version, granted_seconds), now)
+        return round_.request.confirmed_version
+
+    run_round(0, min_version=1)
+    assert not lease.promise_min_version()
+    run_round(1, min_version=2)
+    assert lease.can_answer(1, 0, 1)
+    assert lease.promise_min_version()
+    assert (run_round(2, min_version=2), lease.expires_at, lease.can_answer(1, 0, 2)) == (2, 5, False)
+    assert "require version 2" in lease.describe_lapse(2)
+    lease.record_load(2)
+    run_round(3, min_version=2)
+    assert lease.expires_at == 8
+    run_round(4, min_version=3)
+    assert not lease.promise_min_version()
+    lease.apply_version(2)
+    assert lease.can_answer(1, 0, 4)
+    assert lease.promise_min_version()

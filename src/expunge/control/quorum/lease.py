@@ -10,6 +10,9 @@ I7: a version is applied only once a majority has it as its `max_version`, or a 
 
 A proposal makes every other predictor's requests wait for that version. So a predictor proposes only a version that
 the leader has activated (`activation.py`), or that the grantors already require.
+
+I6: a predictor may *promise* a version that it has not loaded. It confirms that version, so that no acknowledgment
+    waits for its load, and answers nothing until it has applied it (journal/decisions/acknowledgment-path.md).
 """
 
 import math
@@ -46,6 +49,8 @@ class Lease:
         self.lease_seconds = lease_seconds
         # Every later prediction uses this version or a higher one. Once earlier ones finish, it is confirmed (I6).
         self.applied_version = NO_VERSION
+        # The same holds for this one, which is above the applied version while the predictor answers nothing.
+        self.promised_version = NO_VERSION
         # Ascending, and above the applied version.
         self.loaded_versions: tuple[int, ...] = ()
         self.active_version = NO_VERSION
@@ -93,6 +98,19 @@ class Lease:
         for required_version in [item for item in self._pending_checks if item <= version]:
             self._record_check(self._pending_checks.pop(required_version), required_version)
 
+    def promise_min_version(self) -> bool:
+        """Promise the version that the grantors require for a grant, and return whether that is a new promise.
+
+        One promise is kept before the next, or a stream of erasures would stop a predictor that is a little behind.
+        """
+        if is_new := self.promised_version <= self.applied_version < self.min_version:
+            self.promised_version = self.min_version
+        return is_new
+
+    def get_min_served_version(self) -> int:
+        """Return the lowest version at which a later request may be answered."""
+        return max(self.applied_version, self.promised_version)
+
     def _find_loaded_version(self, max_version: int) -> int:
         return max((item for item in self.loaded_versions if item <= max_version), default=self.applied_version)
 
@@ -116,6 +134,8 @@ class Lease:
         if len(replies) < size or self._is_released:
             return False
         granted_seconds = sorted([item.granted_seconds for item in replies])[-size]
+        if round_.request.confirmed_version > round_.request.proposed_version:
+            granted_seconds = 0  # A promise extends no lease, so a predictor that cannot load still leaves the service.
         max_versions = sorted([item.max_version for item in replies])
         if granted_seconds:
             self.expires_at = max(self.expires_at, self.compute_expiry(round_, granted_seconds, now))
@@ -160,7 +180,7 @@ class Lease:
         `min_version` is its token. `arrival_round_number` (the value of `started_round_number`) and `now` must both
         be read after the request was.
         """
-        if not self.is_held(now):
+        if not self.is_held(now) or not self.has_kept_promise():
             return False
         if min_version is None:
             return self.has_checked_since(arrival_round_number)
@@ -168,6 +188,9 @@ class Lease:
 
     def is_held(self, now: float) -> bool:
         return now < self.expires_at
+
+    def has_kept_promise(self) -> bool:
+        return self.applied_version >= self.promised_version
 
     def has_checked_since(self, arrival_round_number: int) -> bool:
         return self._checked_round_number > arrival_round_number
@@ -179,7 +202,7 @@ class Lease:
         """Return why the predictor holds no lease."""
         if not self._is_refused or self.answered_round_number < self.started_round_number - 1:
             return "no majority of the grantors answers"
-        if confirmed_version < self.min_version:
+        if min(confirmed_version, self.applied_version) < self.min_version:
             return f"the grantors require version {self.min_version}, which is not loaded or not yet in use"
         return (
             "no leader has enforced an erasure that is at its deadline, or that a rollback may have undone, or has"

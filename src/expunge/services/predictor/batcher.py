@@ -6,6 +6,7 @@ stays admitted while it waits in the scoring queue.
 
 import asyncio
 import functools
+import math
 from collections.abc import Sequence
 from typing import Any, NamedTuple
 
@@ -20,6 +21,9 @@ from expunge.services.predictor.responses import UnpromotedEnsembleError
 from expunge.services.predictor.rounds import RoundRunner
 from expunge.services.predictor.scoring_queue import NO_LEASE_ERROR, ScoringQueue
 from expunge.services.predictor.versions import VersionLoader
+
+# A predictor whose requests have all waited this long for a newer version stops delaying acknowledgments.
+PROMISE_DELAY_SECONDS = 0.05
 
 
 class WaitLimits(NamedTuple):
@@ -53,6 +57,7 @@ class PredictionBatcher:
         self._waiting_groups: list[RequestGroup] = []
         self.waiting_request_count = 0
         self._waiting_body_bytes = 0
+        self._last_admission_time = -math.inf
         self._is_flush_scheduled = False
         self._has_state_changed = False
         loader.load_listeners.append(self.check_waiting_requests)
@@ -108,6 +113,7 @@ class PredictionBatcher:
         ready_groups = []
         for group_index, group in enumerate(groups):
             if lease.can_answer(group.min_version, group.arrival_round_number, now):
+                self._last_admission_time = now
                 if group.ensemble_name is None:
                     ready_groups.append(group)
                 else:
@@ -116,6 +122,16 @@ class PredictionBatcher:
                 self._rounds.request_round()
         if ready_groups:
             self._queue.submit_groups(ready_groups, now)
+        elif self._waiting_groups:
+            self._promise_required_version(now)
+
+    def _promise_required_version(self, now: float) -> None:
+        """Stop serving the applied version if no client accepts it any more. A client that still does keeps it (P4)."""
+        if now < max(self._last_admission_time, self._waiting_groups[0].arrived_at) + PROMISE_DELAY_SECONDS:
+            return
+        is_idle = all(queue.is_idle() for queue in (self._queue, *self._named_queues.values()))
+        if is_idle and self._lease.promise_min_version():
+            self._rounds.report_progress()
 
     def _submit_named_group(self, group: RequestGroup, name: str, now: float) -> None:
         catalog = self._loader.catalog

@@ -120,6 +120,11 @@ class ScoringQueue:
         self._long_queue_seconds = 0.0
         self._long_body_bytes = 0
 
+    def is_idle(self) -> bool:
+        """Return whether every request that was submitted has its answer."""
+        has_long_requests = self._long_requests or self._started_requests
+        return self._short_busy_since is None and not has_long_requests and not self._uncalibrated_groups
+
     def submit_groups(self, groups: list[RequestGroup], now: float) -> None:
         """Answer `groups`, which the lease has admitted at the applied version, at that version or a later one."""
         loaded = self._select_version(groups, now)

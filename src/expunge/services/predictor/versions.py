@@ -92,7 +92,7 @@ class VersionLoader:
         return loader.loaded_prefetch_number if loader else 0
 
     def get_confirmed_version(self) -> int:
-        return min(self._pinned_versions, default=self._lease.applied_version)
+        return min(self._pinned_versions, default=self._lease.get_min_served_version())
 
     def pin_version(self) -> int:
         """Keep the confirmed version from passing the applied one, until `unpin_version` gets the result."""
