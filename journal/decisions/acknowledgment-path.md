@@ -34,8 +34,10 @@ acknowledgment waited for the last, and some machine is always starved by its ho
 | A predictor that lags by 0.1 s confirms the version and holds all requests | A client that uses only that predictor would wait, and get 503 after 2 s, where it had answers for a whole lease (P4). |
 | **The same, but only if it has answered nothing for 50 ms while requests wait for the newer version** | Chosen. Those requests wait in any case. |
 
-A client that returns with an old token after such a silence now waits too. That is the cost. Three rules keep it small:
+A client that returns with an old token after such a silence now waits too. That is the cost. Four rules keep it small:
 
+- The version must be active. The first design lacked this, and seed 3137 of the simulation failed: one restarted grantor required a version that nobody could load, and a predictor promised it
+  and stopped, although the other two grantors would have kept it serving.
 - A predictor keeps one promise before it makes the next. Otherwise a stream of erasures would keep the required version ahead of its loads, and it would never answer.
 - A promise extends no lease. A predictor that cannot load leaves the service when it did before.
 - It is made only while no admitted request is unanswered, so I6 holds as it stands.

@@ -158,6 +158,8 @@ def test_promise_is_confirmed_extends_no_lease_and_is_kept_before_the_next():
     run_round(0, min_version=1)
     assert not lease.promise_min_version()
     run_round(1, min_version=2)
+    assert not lease.promise_min_version(), "the version is not active"
+    lease.record_activation(3)
     assert lease.can_answer(1, 0, 1)
     assert lease.promise_min_version()
     assert (run_round(2, min_version=2), lease.expires_at, lease.can_answer(1, 0, 2)) == (2, 5, False)

@@ -101,9 +101,10 @@ class Lease:
     def promise_min_version(self) -> bool:
         """Promise the version that the grantors require for a grant, and return whether that is a new promise.
 
-        One promise is kept before the next, or a stream of erasures would stop a predictor that is a little behind.
+        It must be active: one restarted grantor can require a version that nobody can load. And one promise is kept
+        before the next, or a stream of erasures would stop a predictor that is a little behind.
         """
-        if is_new := self.promised_version <= self.applied_version < self.min_version:
+        if is_new := self.promised_version <= self.applied_version < self.min_version <= self.active_version:
             self.promised_version = self.min_version
         return is_new
 
