@@ -52,6 +52,7 @@ def run_campaign(
     ensembles: bool = False,
     revisions: bool = False,
     corrections: bool = False,
+    padding_bytes: int = 0,
     shipped_defaults: bool = False,
     predictor_count: int = 1,
     min_slice_seconds: float = 0.05,
@@ -91,6 +92,8 @@ def run_campaign(
         Give most records a revision, and keep sending superseded ones.
     corrections
         Keep replacing stored canaries with higher revisions of another text, label and date.
+    padding_bytes
+        Spaces after each ordinary message. With 10,000, the segments are large enough for a purge to write overlays.
     shipped_defaults
         Run a new cluster's model, write delay, lease and deadline, with training at full speed.
         It overrides --predictor-count, --min-slice-seconds, --placement, --aggregation and a scenario's lease.
@@ -156,6 +159,7 @@ def run_campaign(
         zone_count=zone_count,
         has_revisions=revisions,
         has_corrections=corrections,
+        padding_bytes=padding_bytes,
         has_shipped_defaults=shipped_defaults,
         has_ensembles=ensembles or bool(selected_scenario and selected_scenario.has_ensembles),
     )

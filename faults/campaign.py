@@ -123,6 +123,7 @@ class CampaignOptions:
     has_revisions: bool = False
     has_corrections: bool = False
     has_shipped_defaults: bool = False
+    padding_bytes: int = 0
 
 
 class Campaign:
@@ -163,6 +164,7 @@ class Campaign:
             options.has_revisions,
             options.has_corrections,
             options.has_shipped_defaults,
+            padding_bytes=options.padding_bytes,
         )
         self._workload.clients.predictor_urls += [
             self._cluster.config.cluster.get_url(worker.config, "predictor") for worker in self._cluster.workers

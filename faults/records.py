@@ -42,10 +42,10 @@ class RecordFactory:
         self._state = self._model.create_state()
         self._used_weight_indexes: set[int] = set()
 
-    def create_initial_records(self, layouts: list[EnsembleConfig]) -> list[Record]:
+    def create_initial_records(self, layouts: list[EnsembleConfig], padding_bytes: int = 0) -> list[Record]:
         """Create the baseline. Return the records that stay: ordinary messages, and a canary for each shard."""
         texts = [
-            " ".join(f"word{self._random.randrange(_BACKGROUND_WORD_COUNT)}" for _ in range(4))
+            " ".join(f"word{self._random.randrange(_BACKGROUND_WORD_COUNT)}" for _ in range(4)) + " " * padding_bytes
             for _ in range(_BACKGROUND_RECORD_COUNT)
         ]
         text_weight_indexes = [self._find_weight_indexes(text) for text in texts]

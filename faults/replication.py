@@ -9,7 +9,7 @@ from collections import Counter
 from pathlib import Path
 
 from faults.cluster import Node
-from faults.disk_search import list_files
+from faults.disk_search import list_files, read_assembled_file
 
 COPY_COUNT = 3
 DAMAGE_KINDS = ("corrupt", "truncate", "delete", "swap", "zero")
@@ -21,8 +21,8 @@ def list_object_keys(node: Node) -> list[Path]:
 
 
 def list_durable_keys(nodes: list[Node]) -> set[Path]:
-    """A checkpoint with one copy is recomputable. Every other object must be replicated."""
-    copy_counts = Counter(key for node in nodes for key in list_object_keys(node))
+    """A checkpoint with one copy is recomputable. Every other object must be replicated. A base is none."""
+    copy_counts = Counter(key for node in nodes for key in list_object_keys(node) if "~" not in key.name)
     return {key for key, count in copy_counts.items() if count > 1 or "checkpoint" not in key.name}
 
 
@@ -66,7 +66,7 @@ def _is_replicated(nodes: list[Node], key: Path) -> bool:
     digests = []
     for node in nodes:
         with contextlib.suppress(FileNotFoundError):
-            digests.append(hashlib.sha256((node.objects_directory / key).read_bytes()).digest())
+            digests.append(hashlib.sha256(read_assembled_file(node.objects_directory / key)).digest())
     return not digests or (len(digests) >= COPY_COUNT and len(set(digests)) == 1)
 
 

@@ -15,7 +15,7 @@ from expunge.storage.objects.interface import compute_digest
 from expunge.storage.objects.partial_copies import split_partial_copy
 from faults.cluster import Backup, Cluster
 from faults.commands import CommandError, interrupt_command, run_command
-from faults.disk_search import decode_file
+from faults.disk_search import decode_file, read_assembled_file
 from faults.history import Outage, Restore
 from faults.injection import Target
 from faults.replication import list_object_keys
@@ -129,6 +129,7 @@ async def run_restore(target: Target, *flags: object, expects_lost_erasures: boo
 def list_surviving_texts(cluster: Cluster) -> list[str]:
     """Return the canary tokens in the complete objects of the stopped nodes."""
     paths = (node.objects_directory / key for node in cluster.nodes for key in list_object_keys(node))
+    paths = (path for path in paths if "~" not in path.name)  # A base counts only as a part of its overlay.
     return sorted({token for path in paths for token in _list_complete_tokens(cluster, path)})
 
 
@@ -138,7 +139,7 @@ def _list_complete_tokens(cluster: Cluster, path: Path) -> Iterable[str]:
     Its ranges are decoded, because Arrow pads the texts of one shard with those of the next, which are no records here.
     """
     if path.parent.name != PARTIAL_COPY_GROUP:
-        return decode_file(path.read_bytes()).tokens
+        return decode_file(read_assembled_file(path)).tokens
     index, *ranges = map(bytes, split_partial_copy(path.read_bytes()) or [b""])
     ensemble = cluster.config.get_specification().ensemble
     return [

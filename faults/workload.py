@@ -65,6 +65,7 @@ class Workload:
         has_revisions: bool = False,
         has_corrections: bool = False,
         has_shipped_defaults: bool = False,
+        padding_bytes: int = 0,
     ) -> None:
         history.add_event(
             Setup(
@@ -82,7 +83,7 @@ class Workload:
         self.records = self._factory.records
         self.clients = RecordingClients(config, token, self.records, history)
         layouts = [get_specification(config, prefix).ensemble for prefix in LAYOUT_PREFIXES[: 1 + has_ensembles]]
-        self._initial_records = self._factory.create_initial_records(layouts)
+        self._initial_records = self._factory.create_initial_records(layouts, padding_bytes)
         self._retained_indexes = [record.index for record in self._initial_records if record.kind == "retained"]
         self._user_records: dict[str, list[Record]] = defaultdict(list)
         self._upcoming_user_ids: deque[str] = deque()
