@@ -51,7 +51,7 @@ def list_listening_ports(cluster: MachineCluster, name: str) -> set[int]:
 def test_every_port_has_a_verified_certificate_and_ignores_plaintext(cluster):
     node: NodeConfig = cluster.nodes["a"]
     ports = list_listening_ports(cluster, "a")
-    assert ports == set(range(node.base_port, node.base_port + 10))
+    assert ports == set(range(node.base_port, node.base_port + 11))
     etcd_authority = CertificateAuthority(cluster.secrets.internal_token).issue_credentials("test", ["127.0.0.1"])
     etcd_context = ssl.create_default_context(cadata=etcd_authority.ca_certificate.decode())
     etcd_ports = {node.get_port("etcd"), node.get_port("etcd_peer")}
