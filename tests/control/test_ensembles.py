@@ -9,6 +9,7 @@ from expunge import formats, protocol
 from expunge.catalog import MAX_ENSEMBLE_COUNT, MAX_SHARD_COUNT, get_ensemble_id
 from expunge.config import EnsembleConfig, TrainingSpecification
 from expunge.control import ensembles, ingest
+from expunge.control.status.ensemble_status import create_ensemble_status
 from expunge.data.tombstones.sealing import ResultCipher
 from expunge.errors import ConflictError, EnsembleBusyError, InvalidInputError
 from tests.support.control import TICK_SECONDS, ControlDriver, create_reference
@@ -75,6 +76,15 @@ def test_creation_is_idempotent_and_refuses_conflicts(driver):
         create_ensemble(driver, f"ensemble-{index}")
     with pytest.raises(ConflictError, match="delete one first"):
         create_ensemble(driver, "excess")
+
+
+def test_ensemble_is_not_ready_before_any_predictor_serves_it(driver):
+    def get_state():
+        return create_ensemble_status(driver.machine, driver.machine.shards.catalog.get_ensemble("second")).state
+
+    assert get_state() == "loading"
+    driver.poll_version(loaded_ensemble_ids=(0, 1))
+    assert get_state() == "ready"
 
 
 def test_building_ensemble_cannot_be_promoted_and_the_promoted_one_cannot_be_deleted():

@@ -11,7 +11,7 @@ from expunge.control.status.health import create_problem, format_index_ranges
 
 def create_ensemble_status(machine: ControlMachine, ensemble: EnsembleDefinition) -> EnsembleStatus:
     shards = machine.shards.by_ensemble[ensemble.id]
-    is_loading = bool(machine.ensembles.list_loading_nodes(ensemble))
+    is_loading = bool(machine.ensembles.list_loading_nodes(ensemble)) or _awaits_first_predictor(machine)
     model_error = _find_model_error(machine, ensemble)
     return EnsembleStatus(
         name=ensemble.name,
@@ -34,6 +34,12 @@ def create_ensemble_status(machine: ControlMachine, ensemble: EnsembleDefinition
         has_pending_checks=is_plug_in(ensemble.specification) and ensemble.check_error is None,
         thresholds=ensemble.get_thresholds(machine.config.serving.threshold),
     )
+
+
+def _awaits_first_predictor(machine: ControlMachine) -> bool:
+    """After a start, no predictor lacks an ensemble only because none serves yet."""
+    reports = (member.report for member in machine.membership.members.values())
+    return not machine.predictors.serving_count and any(not report or report.predictor_count for report in reports)
 
 
 def _find_model_error(machine: ControlMachine, ensemble: EnsembleDefinition) -> str | None:
