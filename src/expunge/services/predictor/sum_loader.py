@@ -79,8 +79,18 @@ class SumLoader:
             except (ExpungeError, TimeoutError) as error:
                 logger.info("asking for a whole sum, because the changed models did not arrive: %.300r", error)
                 ensemble = None
+                if isinstance(error, TimeoutError):
+                    self._avoid_remote_reducer()
             ensemble = self._bases[voters] = ensemble or await self._load_whole_sum(voters)
             return ensemble
+
+    def _avoid_remote_reducer(self) -> None:
+        """A worker may reach a node that is cut off from its peers, and would wait there for the whole sum too."""
+        reducers = self._reducers
+        if self._node_name not in reducers.nodes:
+            nodes = (reducers.nodes[name] for name in reducers.rank_reducers(self._node_name))
+            if node := next((node for node in nodes if not reducers.pool.peers.is_avoided(node, "reducer")), None):
+                reducers.pool.peers.report_degraded(node, "reducer")
 
     def _find_nearest_voters(self, candidates: Iterable[VoterSet], voters: VoterSet) -> VoterSet | None:
         """Return the candidate with the fewest changes, among those from which they cost less than a whole sum."""
