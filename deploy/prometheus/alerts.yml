@@ -201,7 +201,7 @@ groups:
           summary: The cluster has records, and no backup from the last two days; run `expunge backup`.
 
       - alert: ExpungeCertificateExpiring
-        expr: expunge_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        expr: max without (instance, level, code) (expunge_problem{code=~"certificate_expiring|certificate_expired"}) == 1
         labels: { severity: warning }
         annotations:
-          summary: The certificate of {{ $labels.instance }} expires within 30 days.
+          summary: A node's certificate expires soon or has expired; `expunge status` names the node.

@@ -448,6 +448,8 @@ class PollSweep(Request[SweepView], frozen=True):
     oldest_unwritten_seconds: float = 0
     # Replaces `disk_list` unless it is empty. A leader that needs the list itself raises StateChangedError.
     disk_list_digest: bytes = b""
+    # The Unix time at which the node's certificate expires, if that is soon or past.
+    certificate_expiry_time: float | None = None
 
 
 # Gateways

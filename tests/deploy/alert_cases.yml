@@ -249,11 +249,10 @@ tests:
         eval_time: 51h
         exp_samples: [{ labels: '{alertname="ExpungeBackupOld"}', value: 1 }]
 
-  - name: certificates that expire in 29 and in 31 days
+  - name: a certificate that expires soon
     interval: 1m
     input_series:
-      - { series: 'expunge_certificate_expiry_timestamp_seconds{instance="a"}', values: 2505600x5 }
-      - { series: 'expunge_certificate_expiry_timestamp_seconds{instance="b"}', values: 2678400x5 }
+      - { series: 'expunge_problem{instance="a", code="certificate_expiring", level="notice"}', values: 1x5 }
     promql_expr_test:
       - expr: *firing
         eval_time: 2m

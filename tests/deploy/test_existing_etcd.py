@@ -1,5 +1,6 @@
 """A cluster on an etcd that Expunge does not manage: mutual TLS, and a user who may use only one prefix."""
 
+import asyncio
 import subprocess
 from contextlib import ExitStack, suppress
 from pathlib import Path
@@ -10,11 +11,15 @@ from aetcd import rpc
 from aetcd.rpc import auth_pb2
 
 from expunge.cluster.ports import reserve_ports
+from expunge.config import TlsConfig
+from expunge.errors import UnavailableError
+from expunge.storage.metadata.etcd_connection import EtcdConnection, watch_credentials
 from expunge.transport.certificates import CertificateAuthority
+from expunge.transport.watched_files import CHECK_INTERVAL_SECONDS
 from tests.support.commands import get_json_output
 from tests.support.machines import NODE_NAMES, MachineCluster
 from tests.support.system import compute_expected_digests, create_records, get_settled_digests, remove_users
-from tests.support.waiting import wait_until
+from tests.support.waiting import WAIT_SECONDS, wait_until
 
 PREFIX = "/tenant/expunge/"
 FILE_NAMES = ("ca.pem", "certificate.pem", "key.pem")
@@ -100,3 +105,19 @@ def test_cluster_runs_on_an_existing_etcd_and_leaves_its_other_keys_alone(etcd, 
     assert f"{PREFIX}serving/version" in keys
     # Expunge has not compacted the history of the other keys.
     assert etcd.kv.Range(rpc.RangeRequest(key=b"/other", revision=first_revision)).count == 1
+
+
+async def test_connection_takes_renewed_credentials(etcd):
+    wait_until(etcd.write_other_key)
+    ca_file, certificate_file, key_file = etcd.write_credentials("expunge")
+    _, certificate, key = CertificateAuthority("an unknown authority").issue_credentials("expunge", ["127.0.0.1"])
+    certificate_file.write_bytes(certificate)
+    key_file.write_bytes(key)
+    tls = TlsConfig(str(certificate_file), str(key_file), str(ca_file))
+    connection = EtcdConnection(lambda: [etcd.url], watch_credentials(tls))
+    with pytest.raises(UnavailableError):
+        await connection.probe_member(etcd.url, 2)
+    etcd.write_credentials("expunge")
+    await asyncio.sleep(CHECK_INTERVAL_SECONDS)
+    await connection.probe_member(etcd.url, WAIT_SECONDS)
+    await connection.close()

@@ -18,7 +18,7 @@ from expunge.api import MAX_TEXT_BYTES
 from expunge.config import ClusterConfig, EnsembleConfig, ServingConfig, TlsConfig
 from expunge.services.predictor.connections import HttpLimits
 from expunge.transport.certificates import CertificateAuthority
-from expunge.transport.tls import create_client_context
+from expunge.transport.tls import get_client_context
 from tests.support.fake_serving import create_config, encode_request, read_response, start_predictor
 
 BODY = json.dumps({"texts": ["free money"]}).encode()
@@ -203,7 +203,7 @@ async def test_tls_serves_predictions_and_survives_a_plaintext_client(tmp_path: 
     async with start_predictor(tmp_path, config) as running:
         with pytest.raises((asyncio.IncompleteReadError, ConnectionError)):
             await running.predict_texts()
-        reader, writer = await asyncio.open_connection("127.0.0.1", running.port, ssl=create_client_context(tls))
+        reader, writer = await asyncio.open_connection("127.0.0.1", running.port, ssl=get_client_context(tls))
         writer.write(encode_request(BODY) + encode_request(BODY, Connection="close"))
         assert [(await read_response(reader)).status for _ in range(2)] == [200, 200]
         assert await reader.read() == b""

@@ -6,7 +6,7 @@ import subprocess
 import pytest
 
 from expunge.config import TlsConfig
-from expunge.transport.tls import create_client_context, create_server_context
+from expunge.transport.tls import create_server_context, get_client_context
 
 CERTIFICATE_SCRIPT = """
 openssl req -x509 -newkey rsa:2048 -nodes -keyout ca.key -out ca.pem -subj /CN=authority -days 1
@@ -18,7 +18,7 @@ openssl x509 -req -in node.csr -CA ca.pem -CAkey ca.key -CAcreateserial -out nod
 
 def perform_handshake(tls, host_name):
     to_server, to_client = ssl.MemoryBIO(), ssl.MemoryBIO()
-    client = create_client_context(tls).wrap_bio(to_client, to_server, server_hostname=host_name)
+    client = get_client_context(tls).wrap_bio(to_client, to_server, server_hostname=host_name)
     server = create_server_context(tls).wrap_bio(to_server, to_client, server_side=True)
     for side in (client, server):
         with pytest.raises(ssl.SSLWantReadError):

@@ -1,27 +1,77 @@
 """TLS contexts. The certificate authenticates the server, and a token authenticates the client."""
 
+import functools
 import os
 import re
 import ssl
+import time
 from pathlib import Path
+from typing import NamedTuple
 
 from expunge.config import TlsConfig
+from expunge.transport.watched_files import WatchedFiles
 
+MAX_EXPIRY_WARNING_SECONDS = 30 * 86400
 # The PEM labels that OpenSSL loads as certificates.
 _CERTIFICATE_PATTERN = re.compile(rb"-----BEGIN ((?:TRUSTED |X509 )?CERTIFICATE)-----[A-Za-z0-9+/=\s]+-----END \1-----")
 
 
-def create_server_context(tls: TlsConfig | None) -> ssl.SSLContext | None:
-    if tls is None:
-        return None
+class Identity(NamedTuple):
+    """A node's loaded certificate. The times are Unix times."""
+
+    context: ssl.SSLContext
+    valid_from: float
+    valid_until: float
+
+    def is_expiring(self, unix_time: float) -> bool:
+        """A short-lived certificate is normally renewed with a third of its lifetime left."""
+        return self.valid_until - unix_time < min(MAX_EXPIRY_WARNING_SECONDS, (self.valid_until - self.valid_from) / 4)
+
+
+def load_identity(tls: TlsConfig) -> Identity:
+    """Raises OSError if the key is not that of the certificate."""
+    from cryptography import x509  # The SDK imports this module, and needs no certificate of its own.
+
     context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
     context.load_cert_chain(tls.certificate_file, tls.key_file)
+    certificate = x509.load_pem_x509_certificate(Path(tls.certificate_file).read_bytes())
+    return Identity(context, certificate.not_valid_before_utc.timestamp(), certificate.not_valid_after_utc.timestamp())
+
+
+@functools.cache
+def watch_identity(tls: TlsConfig) -> WatchedFiles[Identity]:
+    return WatchedFiles((tls.certificate_file, tls.key_file), functools.partial(load_identity, tls))
+
+
+def find_near_expiry(tls: TlsConfig | None) -> float | None:
+    """Return the Unix time at which this process's certificate expires, if that is soon or past."""
+    identity = watch_identity(tls).get_value() if tls else None
+    return identity.valid_until if identity and identity.is_expiring(time.time()) else None
+
+
+@functools.cache
+def _watch_authorities(ca_file: str) -> WatchedFiles[ssl.SSLContext]:
+    return WatchedFiles((ca_file,), functools.partial(create_verifying_context, ca_file=ca_file))
+
+
+def create_server_context(tls: TlsConfig | None) -> ssl.SSLContext | None:
+    """Return a context whose handshakes use the current content of the files."""
+    if tls is None:
+        return None
+    identity = watch_identity(tls)
+
+    def select_context(connection: ssl.SSLObject | ssl.SSLSocket, *_: object) -> None:
+        connection.context = identity.get_value().context
+
+    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    # OpenSSL also calls this for a client that sends no server name.
+    context.sni_callback = select_context
     return context
 
 
-def create_client_context(tls: TlsConfig | None) -> ssl.SSLContext | None:
-    """Return a context that trusts only `tls.ca_file` and checks the host name."""
-    return None if tls is None else create_verifying_context(ca_file=tls.ca_file)
+def get_client_context(tls: TlsConfig | None) -> ssl.SSLContext | None:
+    """Return a context that trusts only the current content of `tls.ca_file`, and checks the host name."""
+    return None if tls is None else _watch_authorities(tls.ca_file).get_value()
 
 
 def create_verifying_context(

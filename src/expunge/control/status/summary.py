@@ -127,6 +127,17 @@ def _list_serving_problems(machine: ControlMachine) -> Iterator[Problem]:
         )
 
 
+def _list_certificate_problems(reports: list[PollSweep], unix_time: float) -> Iterator[Problem]:
+    times = {item.node.name: item.certificate_expiry_time for item in reports if item.certificate_expiry_time}
+    if names := sorted(name for name, expiry_time in times.items() if expiry_time <= unix_time):
+        message = f"The certificate has expired on {', '.join(names)}, so new connections fail. Replace its files."
+        yield create_problem("certificate_expired", message)
+    if names := sorted(times.keys() - names):
+        hours = (min(times[name] for name in names) - unix_time) / 3600
+        message = f"The certificate expires soon on {', '.join(names)}, first in {hours:,.1f} hours. Replace its files."
+        yield create_problem("certificate_expiring", message)
+
+
 def _describe_kept_records(reports: list[PollSweep], holder_names: list[str]) -> Iterator[str]:
     if names := sorted({*holder_names, *(report.node.name for report in reports if report.has_unread_data)}):
         yield (
@@ -176,6 +187,7 @@ def _list_leader_problems(machine: ControlMachine) -> Iterator[Problem]:
             " `expunge confirm-retention DAYS`.",
         )
     reports = [member.report for member in machine.membership.members.values() if member.report]
+    yield from _list_certificate_problems(reports, machine.unix_time)
     if names := sorted(machine.trainers.slow_node_names):
         yield create_problem("node_slow", f"Jobs take far longer on {', '.join(names)} than on the other nodes.")
     if names := list_slow_disks(reports):

@@ -6,11 +6,9 @@ Every label value comes from the route table, the list of nodes or a constant. N
 import asyncio
 from collections.abc import Iterator
 from itertools import accumulate
-from pathlib import Path
 from typing import get_args
 
 import msgspec
-from cryptography import x509
 from prometheus_client import (
     CONTENT_TYPE_LATEST,
     CollectorRegistry,
@@ -40,6 +38,7 @@ from expunge.services.gateway.backups import read_backup_time
 from expunge.services.gateway.machine_metrics import MachineMetrics
 from expunge.services.leader_client import LeaderClient
 from expunge.storage.ledger.client import Ledger
+from expunge.transport.tls import watch_identity
 
 # Longer than a takeover, so that a change of leader does not fail a scrape.
 STATUS_TIMEOUT_SECONDS = 4
@@ -58,12 +57,12 @@ class GatewayMetrics(Collector):
         )
         self._registry.register(MachineMetrics(settings.node_directory, settings.node.host))
         if tls := settings.config.cluster.tls:
-            certificate = x509.load_pem_x509_certificate(Path(tls.certificate_file).read_bytes())
+            identity = watch_identity(tls)
             Gauge(
                 "expunge_certificate_expiry_timestamp_seconds",
                 "When the certificate that this node has loaded expires.",
                 registry=self._registry,
-            ).set(certificate.not_valid_after_utc.timestamp())
+            ).set_function(lambda: identity.get_value().valid_until)
 
     def count_response(self, route: str, status_code: int) -> None:
         self._responses.labels(route, status_code).inc()

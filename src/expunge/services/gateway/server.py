@@ -19,6 +19,7 @@ from expunge.services.gateway.http_protocol import BoundedHttpProtocol
 from expunge.services.gateway.monitoring import MonitoringRoutes
 from expunge.services.gateway.routes import CoreRoutes
 from expunge.services.listener import Listener
+from expunge.transport.tls import create_server_context
 
 DRAIN_TIMEOUT_SECONDS = 2
 ABORT_TIMEOUT_SECONDS = 0.5
@@ -87,8 +88,7 @@ async def run_gateway(settings: ProcessSettings, stop: asyncio.Event) -> None:
 
 
 def _create_server_config(settings: ProcessSettings, application: GatewayApplication) -> uvicorn.Config:
-    tls = settings.config.cluster.tls
-    return uvicorn.Config(
+    config = uvicorn.Config(
         application,
         host=settings.node.host,
         port=settings.node.get_port("gateway"),
@@ -101,6 +101,7 @@ def _create_server_config(settings: ProcessSettings, application: GatewayApplica
         proxy_headers=False,
         server_header=False,
         timeout_keep_alive=math.ceil(settings.config.serving.idle_timeout_seconds),
-        ssl_certfile=tls.certificate_file if tls else None,
-        ssl_keyfile=tls.key_file if tls else None,
     )
+    config.load()
+    config.ssl = create_server_context(settings.config.cluster.tls)
+    return config

@@ -52,6 +52,7 @@ from expunge.storage.objects.protocol import GetCatchUpWaitReason, ReportCorrupt
 from expunge.storage.objects.restore_files import delete_restore_files, write_restore_marker
 from expunge.storage.quorum_view import open_quorum_view
 from expunge.transport.rpc import Handler, RpcPool, RpcServer
+from expunge.transport.tls import find_near_expiry
 
 logger = logging.getLogger(__name__)
 
@@ -295,6 +296,7 @@ class Store:
             known_term=known_view.leader_term,
             known_round=known_view.round,
             disk_bytes_per_second=self._directory.disk.scheduler.controller.estimate_disk_speed(),
+            certificate_expiry_time=find_near_expiry(config.cluster.tls),
             oldest_unwritten_seconds=self._directory.get_oldest_buffered_seconds(),
             missing_copy_count=self._repairer.get_missing_copy_count(),
             lost_keys=self._repairer.list_lost_keys(),

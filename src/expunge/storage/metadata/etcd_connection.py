@@ -16,10 +16,12 @@ from urllib.parse import urlsplit
 import grpc
 from aetcd import rpc
 
-from expunge.config import NodeConfig, ProcessSettings, Secrets
+from expunge.config import NodeConfig, ProcessSettings, Secrets, TlsConfig
 from expunge.errors import UnavailableError
 from expunge.storage.quorum_view import open_quorum_view
 from expunge.transport.certificates import CertificateAuthority, Credentials
+from expunge.transport.tls import create_verifying_context, load_identity
+from expunge.transport.watched_files import WatchedFiles
 
 HEDGED_TIMEOUT_SECONDS = 3.0
 MIN_HEDGE_DELAY_SECONDS = 0.02
@@ -56,6 +58,7 @@ class EtcdMember:
         else:
             self.channel = grpc.aio.insecure_channel(parts.netloc, _CHANNEL_OPTIONS)
         self.url = url
+        self.credentials = credentials
         self.kv = rpc.KVStub(self.channel)
         self.cluster = rpc.ClusterStub(self.channel)
         self.maintenance = rpc.MaintenanceStub(self.channel)
@@ -81,7 +84,10 @@ class EtcdConnection:
     """Sends each call to the member that answered last, and returns to the first member when that is healthy."""
 
     def __init__(
-        self, list_urls: Callable[[], Sequence[str]], credentials: Credentials | None, probe_key: bytes = b"\0"
+        self,
+        list_urls: Callable[[], Sequence[str]],
+        credentials: Credentials | WatchedFiles[Credentials] | None,
+        probe_key: bytes = b"\0",
     ) -> None:
         """`list_urls` returns the current members, in the order of preference."""
         self.list_urls = list_urls
@@ -185,8 +191,12 @@ class EtcdConnection:
         return urls[index:] + urls[:index]
 
     def _get_member(self, url: str) -> EtcdMember:
-        if url not in self._members:
-            self._members[url] = EtcdMember(url, self._credentials)
+        """A replaced channel closes when its last call has ended and it is collected."""
+        credentials = (
+            self._credentials.get_value() if isinstance(self._credentials, WatchedFiles) else self._credentials
+        )
+        if url not in self._members or self._members[url].credentials != credentials:
+            self._members[url] = EtcdMember(url, credentials)
         return self._members[url]
 
     async def _call_member(self, url: str, call: EtcdCall, timeout_seconds: float) -> Any:
@@ -225,6 +235,18 @@ def issue_managed_credentials(node: NodeConfig, secrets: Secrets) -> Credentials
     return credentials[0]._replace(ca_certificate=b"".join(item.ca_certificate for item in credentials))
 
 
+def watch_credentials(tls: TlsConfig) -> WatchedFiles[Credentials]:
+    paths = (tls.ca_file, tls.certificate_file, tls.key_file)
+
+    def load_credentials() -> Credentials:
+        # gRPC would accept a certificate with another's key, and then fail every connection.
+        load_identity(tls)
+        create_verifying_context(ca_file=tls.ca_file)
+        return Credentials(*(Path(path).read_bytes() for path in paths))
+
+    return WatchedFiles(paths, load_credentials)
+
+
 def connect_to_etcd(settings: ProcessSettings) -> EtcdConnection:
     """Return a lazy connection that prefers the member on `settings.node`. Other nodes spread over the members."""
     cluster, node = settings.config.cluster, settings.node
@@ -236,11 +258,10 @@ def connect_to_etcd(settings: ProcessSettings) -> EtcdConnection:
         return [*urls[index:], *urls[:index]]
 
     if cluster.etcd_endpoints:
-        credentials, urls = None, order_urls(cluster.etcd_endpoints)
-        if tls := cluster.etcd_tls:
-            paths = (tls.ca_file, tls.certificate_file, tls.key_file)
-            credentials = Credentials(*(Path(path).read_bytes() for path in paths))
-        return EtcdConnection(lambda: urls, credentials, probe_key)
+        urls = order_urls(cluster.etcd_endpoints)
+        return EtcdConnection(
+            lambda: urls, watch_credentials(cluster.etcd_tls) if cluster.etcd_tls else None, probe_key
+        )
 
     @functools.lru_cache(maxsize=1)
     def list_managed_urls(members: tuple[NodeConfig, ...]) -> list[str]:
