@@ -183,7 +183,8 @@ class RetentionConfig(Section, frozen=True):
 
 
 class ServingConfig(Section, frozen=True):
-    # The label is 1 from this score up. The leader's value is part of the version.
+    # A label is 1 from this score up, unless its ensemble has a threshold for it. The leader's value is part of the
+    # version.
     threshold: Share = 0.5
     # The longest that a dead predictor delays an acknowledgment, and that one answers without reaching the quorum.
     lease_seconds: Annotated[float, Meta(ge=0.5, le=60)] = 5
