@@ -158,6 +158,7 @@ before the split into subpackages.
 
 ## Operations
 
+- [Certificates are reloaded from their files](decisions/certificate-reload.md)
 - [One health verdict](decisions/health-verdict.md)
 - [What the on-call engineer sees, and what it costs the leader](decisions/monitoring.md)
 - [The supervisor](decisions/supervisor.md)

@@ -37,3 +37,16 @@ the released figures is `wide` itself. The run is also the first use of several 
 5. **A node of two cores is 65% busy before the wave**: the predictor 20% of a core, the store 15 to 40%, the reducer 13%, and the tunnel 28%. Trainers run at nice 19, and get almost nothing on a starved node.
 
 The leader used 54% of a core, spread over iterations (18%), replies (12%), commits (9%), the status (8%) and TLS handshakes (4%).
+
+## The full accept queue
+
+`experiments/accept_queue.py` has 500 TLS clients dial a server that needs 8 ms for each iteration and for each handshake. The clients that have had an answer, after 5, 10, 15 and 20 s, one run each:
+
+| State | Answered |
+|---|---|
+| Before | 137, 137, 137, 137: the overload lasts |
+| The server accepts 128 connections in an iteration, and drops those that have hung up | 0, 0, 0, 0: **worse**, because all handshakes advance together, and none ends within its client's 3 s |
+| And a client waits 10 s for the handshake once TCP has connected, and does not dial again meanwhile | 0, 0, 500, 500 |
+| The same with 16 in an iteration | 304, 500, 500, 500 |
+
+The timeout of TCP's own connection stays at 3 s, so a dead machine or a partition is noticed as early as before. A longer timeout for everything would have delayed the recovery from each partition.

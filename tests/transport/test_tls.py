@@ -1,11 +1,15 @@
 """The certificates that a client accepts do not depend on the version of Python."""
 
+import asyncio
 import ssl
 import subprocess
 
 import pytest
 
 from expunge.config import TlsConfig
+from expunge.errors import UnavailableError
+from expunge.transport import rpc
+from expunge.transport.certificates import CertificateAuthority
 from expunge.transport.tls import create_server_context, get_client_context
 
 CERTIFICATE_SCRIPT = """
@@ -39,3 +43,17 @@ def test_authority_without_a_key_usage_is_accepted_under_strict_defaults(tmp_pat
     assert perform_handshake(tls, "node")["subjectAltName"] == (("DNS", "node"),)
     with pytest.raises(ssl.SSLCertVerificationError):
         perform_handshake(tls, "other")
+
+
+async def test_client_dials_once_while_a_busy_server_delays_the_handshake(tmp_path, monkeypatch):
+    monkeypatch.setattr(rpc, "_MAX_SILENCE_SECONDS", 0)
+    ca_path = tmp_path / "ca.pem"
+    ca_path.write_bytes(CertificateAuthority("secret").certificate)
+    writers = []
+    server = await asyncio.start_server(lambda reader, writer: writers.append(writer), "127.0.0.1")
+    async with server, rpc.RpcPool("token", TlsConfig("", "", str(ca_path))) as pool:
+        for _ in range(3):
+            with pytest.raises(UnavailableError, match="did not answer"):
+                await pool.call("127.0.0.1", server.sockets[0].getsockname()[1], rpc.Ping(), 0.5)
+        assert len(writers) == 1
+        writers[0].close()

@@ -32,10 +32,10 @@ from expunge.errors import (
 from expunge.format_versions import PROTOCOL_VERSION
 from expunge.protocol import Request
 from expunge.transport.frames import MAX_BODY_BYTES, Body, FrameProtocol, encode_body
-from expunge.transport.listen_reports import report_listening
+from expunge.transport.listener import Listener
 from expunge.transport.peer_table import Address, PeerState, PeerTable, get_address
 from expunge.transport.quorum import gather_replies
-from expunge.transport.tls import create_client_context, create_server_context
+from expunge.transport.tls import create_server_context, get_client_context
 
 logger = logging.getLogger(__name__)
 
@@ -57,8 +57,12 @@ _HANDSHAKE_CALL_ID = 0
 # The label of the frame with which a client abandons a BulkRead.
 _CANCEL_LABEL = "cancel"
 _HANDSHAKE_TIMEOUT_SECONDS = 30
+# In one iteration of the event loop. More handshakes at once delay the replies to the connected clients.
+_MAX_ACCEPT_COUNT = 16
 _MAX_TOKEN_BYTES = 4096
 _CONNECT_TIMEOUT_SECONDS = 3
+# The peer's machine has accepted the connection, so its process is busy, and another handshake would only add to that.
+_TLS_TIMEOUT_SECONDS = 10
 # A connection is replaced once it has had no answer for this long. With a shorter time, the pings of 130 processes kept
 # an overloaded store busy with TLS handshakes for ever (journal/decisions/production-wave.md).
 _MAX_SILENCE_SECONDS = 3
@@ -115,7 +119,7 @@ class RpcServer:
         self._context = create_server_context(tls)
         self._token_routes: list[tuple[bytes, _Routes]] = []
         self._tasks: set[asyncio.Future[Any]] = set()
-        self._server: asyncio.Server | None = None
+        self._server: Listener | None = None
         self.add_tokens([tokens] if isinstance(tokens, str) else tokens, handlers)
 
     def add_tokens(self, tokens: Sequence[str], handlers: Mapping[type[Request[Any]], Handler]) -> None:
@@ -131,10 +135,9 @@ class RpcServer:
         return next((routes for expected, routes in self._token_routes if hmac.compare_digest(token, expected)), None)
 
     async def start(self, host: str, port: int) -> None:
-        self._server = await asyncio.get_running_loop().create_server(
-            lambda: _ServerConnection(self), host, port, ssl=self._context, backlog=1024
+        self._server = Listener(
+            lambda: _ServerConnection(self), host, port, self._context, max_accept_count=_MAX_ACCEPT_COUNT
         )
-        report_listening(port)
 
     async def close(self) -> None:
         """Close every connection and cancel the running handlers."""
@@ -293,6 +296,7 @@ class _ClientConnection(FrameProtocol):
         self._address = f"{host}:{port}"
         self._token = token
         self._error: ExpungeError | None = None
+        self._is_in_handshake = False
         self._may_send = asyncio.Event()
         self._replies: dict[int, asyncio.Future[tuple[str, memoryview] | None]] = {}
         self._last_call_id = _HANDSHAKE_CALL_ID
@@ -301,9 +305,18 @@ class _ClientConnection(FrameProtocol):
         self._connect_task = asyncio.create_task(self._open_transport(host, port, context))
 
     async def _open_transport(self, host: str, port: int, context: ssl.SSLContext | None) -> None:
+        loop = asyncio.get_running_loop()
         try:
             async with asyncio.timeout(_CONNECT_TIMEOUT_SECONDS):
-                await asyncio.get_running_loop().create_connection(lambda: self, host, port, ssl=context)
+                transport, _ = await loop.create_connection(asyncio.Protocol if context else lambda: self, host, port)
+            if context:
+                self._is_in_handshake = True
+                async with asyncio.timeout(_TLS_TIMEOUT_SECONDS):
+                    tls_transport = await loop.start_tls(transport, self, context, server_hostname=host)
+                if tls_transport is None or tls_transport.is_closing():
+                    raise ConnectionResetError
+                self._is_in_handshake, self._silence_start_time = False, time.monotonic()
+                self.connection_made(tls_transport)
         except OSError as error:
             self._fail_calls(UnavailableError(f"cannot connect to {self._address}: {error!r}"))
 
@@ -363,7 +376,7 @@ class _ClientConnection(FrameProtocol):
 
     def retire_if_unresponsive(self) -> None:
         """After a partition or a power loss, TCP can take minutes to recover or fail. Later calls then reconnect."""
-        is_unresponsive = self._call_read_count == self.read_count
+        is_unresponsive = self._call_read_count == self.read_count and not self._is_in_handshake
         if is_unresponsive and time.monotonic() >= self._silence_start_time + _MAX_SILENCE_SECONDS:
             self.retire()
 
@@ -397,7 +410,7 @@ class RpcPool:
     def __init__(self, token: str, tls: TlsConfig | None) -> None:
         self.peers = PeerTable(self.send_ping)
         self._token = token.encode()
-        self._context = create_client_context(tls)
+        self._tls = tls
         self._connections: dict[_Destination, _ClientConnection] = {}
         self._open_connections: list[_ClientConnection] = []
         self._watches: dict[Address, asyncio.Task[None]] = {}
@@ -454,7 +467,8 @@ class RpcPool:
         route = (host, port, isinstance(request, BulkRequest))
         connection = self._connections.get(route)
         if connection is None or not connection.is_reusable:
-            connection = self._connections[route] = _ClientConnection(route, self._token, self._context)
+            connection = _ClientConnection(route, self._token, get_client_context(self._tls))
+            self._connections[route] = connection
             self._open_connections = [other for other in self._open_connections if not other.is_closed()]
             self._open_connections.append(connection)
         request_type: type = type(request)

@@ -18,7 +18,7 @@ from expunge.services.gateway.http import GatewayApplication
 from expunge.services.gateway.http_protocol import BoundedHttpProtocol
 from expunge.services.gateway.monitoring import MonitoringRoutes
 from expunge.services.gateway.routes import CoreRoutes
-from expunge.services.listener import Listener
+from expunge.transport.listener import Listener
 from expunge.transport.tls import create_server_context
 
 DRAIN_TIMEOUT_SECONDS = 2

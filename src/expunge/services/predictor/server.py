@@ -23,7 +23,6 @@ from expunge.services.ensemble_models import select_built_in_specification
 from expunge.services.grantor.client import GrantorCaller, GrantorClient
 from expunge.services.identity import create_identity
 from expunge.services.leader_client import LeaderCaller
-from expunge.services.listener import Listener
 from expunge.services.predictor.batcher import PredictionBatcher, WaitLimits
 from expunge.services.predictor.connections import HttpLimits, HttpServer
 from expunge.services.predictor.ensemble_loader import LoaderResources, compile_scoring_kernels
@@ -40,6 +39,7 @@ from expunge.storage.metadata.interface import MetadataReader
 from expunge.storage.objects.backends import open_object_store
 from expunge.storage.objects.interface import ObjectStore
 from expunge.storage.quorum_view import open_quorum_view
+from expunge.transport.listener import Listener
 from expunge.transport.rpc import RpcPool
 from expunge.transport.tls import create_server_context
 

@@ -2,12 +2,15 @@
 
 libuv accepts one connection for each iteration of the event loop. A busy server's iteration takes milliseconds, so
 the clients that fail over to it would queue for hundreds of milliseconds (journal/decisions/predictor-http.md).
+Once the wait exceeds the clients' timeout, the queue holds only closed connections, and the overload never ends
+(journal/decisions/wide-runs.md).
 """
 
 import asyncio
 import contextlib
 import logging
 import math
+import select
 import socket
 import ssl
 from collections.abc import Callable
@@ -22,6 +25,13 @@ HANDSHAKE_TIMEOUT_SECONDS = 10
 ACCEPT_RETRY_SECONDS = 0.1
 
 
+def _has_hung_up(connection: socket.socket) -> bool:
+    """A client that has closed its side can finish no TLS handshake. Only Linux reports that ahead of unread data."""
+    poller = select.poll()
+    poller.register(connection, getattr(select, "POLLRDHUP", 0))
+    return bool(poller.poll(0))
+
+
 class Listener:
     """Listens from its construction until `close`.
 
@@ -31,15 +41,17 @@ class Listener:
 
     def __init__(
         self,
-        create_connection: Callable[[], asyncio.Protocol],
+        create_connection: Callable[[], asyncio.BaseProtocol],
         host: str,
         port: int,
         tls_context: ssl.SSLContext | None,
         is_shared: bool = False,
         count_free_slots: Callable[[], float] = lambda: math.inf,
+        max_accept_count: int = MAX_ACCEPTS_PER_ITERATION,
     ) -> None:
         self._create_connection = create_connection
         self._count_free_slots = count_free_slots
+        self._max_accept_count = max_accept_count
         self._tls_context = tls_context
         self._loop = asyncio.get_running_loop()
         self._opening_tasks: set[asyncio.Task[None]] = set()
@@ -61,7 +73,7 @@ class Listener:
             self._loop.add_reader(self._socket.fileno(), self._accept_connections)
 
     def _accept_connections(self) -> None:
-        for _ in range(MAX_ACCEPTS_PER_ITERATION):
+        for _ in range(self._max_accept_count):
             try:
                 connection, _ = self._socket.accept()
             except (BlockingIOError, ConnectionAbortedError):
@@ -71,7 +83,7 @@ class Listener:
                 self._loop.remove_reader(self._socket.fileno())
                 self._loop.call_later(ACCEPT_RETRY_SECONDS, self._resume_accepting)
                 return
-            if len(self._opening_tasks) >= self._count_free_slots():
+            if len(self._opening_tasks) >= self._count_free_slots() or (self._tls_context and _has_hung_up(connection)):
                 connection.close()
                 continue
             task = self._loop.create_task(self._open_connection(connection))
