@@ -50,3 +50,8 @@ The leader used 54% of a core, spread over iterations (18%), replies (12%), comm
 | The same with 16 in an iteration | 304, 500, 500, 500 |
 
 The timeout of TCP's own connection stays at 3 s, so a dead machine or a partition is noticed as early as before. A longer timeout for everything would have delayed the recovery from each partition.
+
+## The second run
+
+**The question, written before it:** with the two blocked purges fixed, several retrains in each slot, and predictors that confirm a version before they have loaded it, does `wide` now finish with
+every check, and which stage is the longest? Machines that their hosts starve are the cause of all five findings, and one machine does not have them.
