@@ -89,6 +89,8 @@ The simulation's tests passed with their seeds, as did 1,500 further seeds. Of 1
 
 ## What remains for a larger cluster
 
+This was written before [the work on waves](wave-admission.md) and [steady erasures](steady-erasures.md), which did the first, the third and the fourth.
+
 - The dispatcher visits the open attempts every 50 ms to find late ones, while a slot is free, and sorts the preemptible jobs when it preempts. The trainers'
   timeouts, `publication.py` and the fences' floor still visit every slot or shard. `TimerHeap` can replace the first two.
 - Slots with resources are one `FairQueue` for each pool. `Dispatcher.class_queues` then maps a class and a shard's ensemble to the pool.

@@ -24,3 +24,16 @@ throughout, to acknowledge 3 s sooner. The target at the medium size is a purge 
 | **Erasures that have kept arriving for 5 s are steady. They get a floor of 97.5%, and each shard a phase for its rewrite. Among them only a backlog is a wave.** | Chosen. |
 
 [The manual](../../docs/internals/waves.md) has the rules. They apply only to short jobs, so `expunge plan` gives slow models the same figures as before.
+
+## In the model
+
+[The model](../experiments/leader_model.py) runs the real leader with jobs of 0.1 to 0.25 s and rewrites of 0.6 s, at 100 erasures a second. One run each:
+
+| | 128 shards, 24 slots, 66 s: before | After | 4,096 shards, 1,600 slots, 26 s: before | After |
+|---|---|---|---|---|
+| Mean share voting, with the first 5 s | 91.0% | 97.6% | 98.2% | 99.3% |
+| Purge, p99 | 22 rewrites for 6,700 retrains | 15.8 s | 17 rewrites | 16.2 s |
+| Acknowledgment, p50; p99 | 0.19; 0.56 s | **0.28**; 0.57 s | 0.11; 1.15 s | **0.17**; 0.30 s |
+| Sums a second | 39 | 20 | 38 | 15 |
+
+The cost is the median acknowledgment. At 128 shards most wait for their retrain, and at 4,096 for the next group of fences.

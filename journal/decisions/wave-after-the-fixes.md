@@ -37,3 +37,5 @@ Time those four alone before any other speed work.
 | The store's CPU, ms | 42, 42, 40, 36, 44 | 37, 43, 45, 41, 46 |
 
 The ranges overlap, and `mallopt` sets the same thresholds after the fork. A difference of 5% could hide in this noise, and one of 19% could not. Note that the runs above used `logistic`, not the default model.
+
+The first three suspects, for the acknowledgment: [what an acknowledgment waits for](acknowledgment-path.md#the-regression-in-the-medium-wave).
