@@ -159,7 +159,7 @@ PLANTED_BUGS = (
         ),
         "no_deadline_fence": PlantedBug("P6", scheduler, "get_fence_age_seconds", lambda config: math.inf),
         "tombstones_selected_by_another_layout": PlantedBug(
-            "P2 P8", Trainer, "select_erased_users", select_users_by_ledger_indexes, FIRST_ENSEMBLE_SEED
+            "P2 P8 I9", Trainer, "select_erased_users", select_users_by_ledger_indexes, FIRST_ENSEMBLE_SEED
         ),
         "creation_keeps_open_ingests": PlantedBug(
             "P7", IngestTracker, "close_all_attempts", lambda tracker: None, FIRST_ENSEMBLE_SEED

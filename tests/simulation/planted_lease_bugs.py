@@ -128,7 +128,7 @@ _BUGS = {
     "grantor_initializes_by_waiting": PlantedBug("P2 I6", Grantor, "apply_update", initialize_by_waiting),
     "grantor_initializes_from_peers": PlantedBug("P2 P3 I6 I7", Grantor, "apply_update", initialize_from_peers),
     "grantor_initializes_from_deposed_leader": PlantedBug(
-        "P2 P3 P6 I6 I7", Leader, "_handle_serving_poll", answer_first_poll_at_once
+        "P2 P3 P6 I6 I7 availability", Leader, "_handle_serving_poll", answer_first_poll_at_once
     ),
     "grantor_initializes_from_rolled_back_store": PlantedBug(
         "P2 I6 I7", Grantor, "create_poll", initialize_from_metadata_store

@@ -93,11 +93,18 @@ def test_planted_bug_is_detected_and_its_seed_replays(name):
 
 @pytest.mark.parametrize(
     ("name", "property_name"),
-    [("erasure_answered_before_commit", "P1"), ("restore_stops_at_watermark", "I9"), ("no_lease_check", "P2")],
+    [
+        ("erasure_answered_before_commit", "P1"),
+        ("restore_stops_at_watermark", "I9"),
+        ("no_lease_check", "P2"),
+        ("tombstones_selected_by_another_layout", "P2"),
+        ("grantor_initializes_from_deposed_leader", "P6"),
+    ],
 )
 def test_planted_bug_is_also_detected_by_its_own_check(name, property_name):
     """The first seed that detects one of these may report a consequence of it."""
-    assert any(measure_seed(name, seed)[0] == property_name for seed in range(MAX_DETECTION_SEEDS))
+    seeds = range(PLANTED_BUGS[name].first_seed, PLANTED_BUGS[name].first_seed + MAX_DETECTION_SEEDS)
+    assert any(measure_seed(name, seed)[0] == property_name for seed in seeds)
 
 
 def test_run_leaves_no_suspended_task_to_the_garbage_collector():
