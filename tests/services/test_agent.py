@@ -14,7 +14,9 @@ from expunge.control.leader.poll_batches import BatchReplies, PollPredictors, Po
 from expunge.control.quorum.grantor import LeaseReply, RenewLease
 from expunge.control.quorum.lease import Lease
 from expunge.errors import AttemptClosedError, ForeignNodeError, StateChangedError
+from expunge.formats import VersionHeader
 from expunge.services.agent import client as agent_client
+from expunge.services.agent import polls as agent_polls
 from expunge.services.agent.client import AgentGrantorClient, AgentLeaderClient, AgentLink
 from expunge.services.agent.server import MAX_BATCH_TRAINER_COUNT, Agent
 from expunge.services.grantor.client import GrantorClient, RenewLeases
@@ -133,6 +135,22 @@ async def test_batch_has_only_the_last_poll_of_a_predictor_and_none_after_its_re
     assert [type(error) for error in await asyncio.gather(*polls, return_exceptions=True)] == [StateChangedError] * 2
     (await node.calls.get())[1].set_result(None)
     await release
+
+
+async def test_poll_of_a_loading_predictor_waits_for_its_successor_in_a_large_cluster(node, monkeypatch):
+    monkeypatch.setattr(agent_polls, "MAX_DEFERRED_INTERVALS", 6000)
+    first = asyncio.create_task(node.leader.call(create_version_poll(1)))
+    update = protocol.VersionUpdate(VersionHeader(2, []), {}, 0, [])
+    (await node.calls.get())[1].set_result(BatchReplies([msgspec.Raw(msgspec.msgpack.encode(update))], [0], 200))
+    await first
+    loading = asyncio.create_task(node.leader.call(create_version_poll(1, number=1, known_version=2)))
+    await asyncio.sleep(0.03)
+    poll = create_version_poll(1, number=2, known_version=2, loaded_versions=(2,))
+    loaded = asyncio.create_task(node.leader.call(poll))
+    assert (await node.calls.get())[0].polls == [poll]
+    with pytest.raises(StateChangedError):
+        await loading
+    loaded.cancel()
 
 
 async def test_error_of_the_leader_reaches_the_caller(node):

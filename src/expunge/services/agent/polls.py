@@ -20,8 +20,10 @@ POLL_TIMEOUT_SECONDS = 10
 # time grows with the nodes, since only the leader of many has to save messages (journal/decisions/node-agent.md).
 GATHER_SECONDS_PER_NODE = 20e-6
 MAX_GATHER_SECONDS = 0.005
-# It is well below `NEXT_POLL_TIMEOUT_SECONDS`.
+# With MAX_DEFERRED_INTERVALS, it is below `NEXT_POLL_TIMEOUT_SECONDS`.
 MAX_INTERVAL_SECONDS = 0.1
+# A poll that its predictor will soon replace waits for that, for this many intervals at most.
+MAX_DEFERRED_INTERVALS = 1.5
 # The batches of one acknowledgment.
 BURST_COUNT = 6
 
@@ -33,6 +35,13 @@ class _HeldPoll(NamedTuple):
 
 class _SupersededError(Exception):
     """A later batch has the same polls, so this one is not repeated."""
+
+
+def _expects_successor(poll: PollVersion) -> bool:
+    """Return whether the predictor is loading or applying a version, and needs no reply before it has finished."""
+    awaits_activation = any(version > poll.known_active_version for version in poll.loaded_versions)
+    is_healthy = poll.has_lease and not poll.unreadable_keys
+    return is_healthy and poll.known_version > poll.applied_version and not awaits_activation
 
 
 class PollBatcher:
@@ -55,20 +64,25 @@ class PollBatcher:
         self._polls: dict[asyncio.Future[msgspec.Raw], _HeldPoll] = {}
         self._batch_number = 0
         self._is_batch_scheduled = False
+        self._deferral: asyncio.TimerHandle | None = None
         self.node_count = 0
 
     def count_polls(self) -> int:
         return len(self._polls)
 
-    def hold_poll(self, request: Any) -> asyncio.Future[msgspec.Raw]:
+    def hold_poll(self, request: Any, may_defer: bool = False) -> asyncio.Future[msgspec.Raw]:
         reply: asyncio.Future[msgspec.Raw] = self._loop.create_future()
         self._polls[reply] = _HeldPoll(request, self._loop.time())
-        self._schedule_batch()
+        defer_seconds = MAX_DEFERRED_INTERVALS * self._get_interval_seconds()
+        if not may_defer or defer_seconds < MAX_GATHER_SECONDS:
+            self._schedule_batch()
+        elif self._deferral is None:
+            self._deferral = self._loop.call_later(defer_seconds, self._schedule_batch)
         return reply
 
     def hold_version_poll(self, request: PollVersion) -> asyncio.Future[msgspec.Raw]:
         self.drop_version_polls(request.predictor_id, request.number)
-        return self.hold_poll(request)
+        return self.hold_poll(request, _expects_successor(request))
 
     def drop_version_polls(self, predictor_id: str, end_number: float) -> None:
         """The predictor ignores the replies to its polls before `end_number`."""
@@ -82,21 +96,25 @@ class PollBatcher:
             del self._polls[reply]
             reply.set_exception(type(error)(str(error)))
 
+    def _get_interval_seconds(self) -> float:
+        return min(self.node_count / self._max_cluster_rate, MAX_INTERVAL_SECONDS)
+
     def _schedule_batch(self, min_delay_seconds: float = 0) -> None:
         if self._is_batch_scheduled:
             return
         self._is_batch_scheduled = True
-        interval_seconds = min(self.node_count / self._max_cluster_rate, MAX_INTERVAL_SECONDS)
         delay_seconds = max(
             min_delay_seconds,
             min(self.node_count * GATHER_SECONDS_PER_NODE, MAX_GATHER_SECONDS),
-            self._pacer.reserve_start(interval_seconds, self._loop.time()),
+            self._pacer.reserve_start(self._get_interval_seconds(), self._loop.time()),
         )
         self._tasks.create_task(self._send_batch(delay_seconds if delay_seconds >= MIN_DELAY_SECONDS else 0))
 
     async def _send_batch(self, delay_seconds: float) -> None:
         await asyncio.sleep(delay_seconds)
-        self._is_batch_scheduled = False
+        if self._deferral is not None:
+            self._deferral.cancel()
+        self._is_batch_scheduled, self._deferral = False, None
         self._batch_number = number = self._batch_number + 1
         futures: list[asyncio.Future[msgspec.Raw]] = []
 
