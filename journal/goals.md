@@ -32,9 +32,9 @@ Python loops. Each ingest now waits for a write to the ledger archive, which add
 | Wide | 8.4 s | 4 s | Not measured |
 | Medium | 1.85-1.95 s | 0.9 s, and a third of Vowpal Wabbit's offline retrain | **Missed, and slower than released:** 1.58-1.91 s against 1.32-1.68 s in alternate runs ([entry](decisions/wave-after-the-fixes.md)). No speed work yet. |
 | One erasure acknowledged, p50, at wide and large: quiet; in a wave | 1.5-1.8 s; 1.7-2.2 s (wide) | 0.15 s; 0.5 s | Not measured |
-| Fleet: acknowledgment p50; wave; the leader's CPU | 20 s, and an election; 21 s at 160 nodes; saturated | 0.3 s; 3 s; half a core | Not measured |
-| Fleet: 5,000,000 accounts | 59 s at 160 nodes, and an election | 15 s, with none | Not measured |
-| Fleet: wait of a request without a version token | 104 ms | 15 ms | Not measured |
+| Fleet: acknowledgment p50; wave; the leader's CPU | 20 s, and an election; 21 s at 160 nodes; saturated | 0.3 s; 3 s; half a core | **Missed:** 0.86 s; 4.3 s; 0.97 cores, with no election. One run each. Earlier waves that followed the steady phase took 6.8-9.6 s ([entry](decisions/node-agent.md)) |
+| Fleet: 5,000,000 accounts | 59 s at 160 nodes, and an election | 15 s, with none | **Missed:** 17.4 s, with none, in one run |
+| Fleet: wait of a request without a version token | 104 ms | 15 ms | Met: 12.2 ms, in one run |
 | Medium at 100 erasures a second for 15 minutes: purge p99; mean share voting | Up to 311 s; 94% (32 shards, 6 slots) | 30 s; 97% | Not measured |
 | Bytes written to purge 49 users from a production shard, all copies | 100 MB | 20 MB | **Nearly met for a first purge, missed for a series:** 23 MB at the device (18 in the files) against 101, and a mean of 40 over 12 purges in a row. One store on ext4, times three ([entry](decisions/purge-cost.md)). |
 | Import until trained, production | 380 s (0.3.0) | 190 s | Not measured |
