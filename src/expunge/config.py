@@ -274,6 +274,9 @@ class Quorum(Struct, frozen=True):
     history_number: int = 0
     # The incarnation whose quorum this is. The leader commits it, so it is the default until the first has led.
     incarnation: Incarnation = Incarnation()
+    # The member that was removed after `replacement_timeout_seconds`, until another node has its seat. A next
+    # generation omits it unless the caller sets it, so an operator's change ends the replacement.
+    vacancy: NodeConfig | None = None
 
     def create_next_generation(self, members: tuple[NodeConfig, ...], change: QuorumChange | None) -> "Quorum":
         return Quorum(self.generation + 1, members, change, self.history_number, self.incarnation)
@@ -377,6 +380,12 @@ class ClusterConfig(Section, frozen=True):
     migrated_archive_id: str | None = None
     # The bucket prefix from a release before 0.8.0 that empty disks take, or "none". A refused start lists the names.
     migrated_bucket_prefix: Name | None = None
+    # A running node takes the seat of a member of the quorum that has not answered for this long. 0 disables that.
+    replacement_timeout_seconds: NonNegativeSeconds = 300
+    # Purges stop waiting for the disk of a replaced node once its copies are repaired, without `remove-node`. It is off
+    # because P8 then relies on this statement (journal/decisions/automatic-replacement.md). Turn it on where the
+    # platform destroys a machine's volume with the machine.
+    replaced_volumes_are_destroyed: bool = False
 
     def list_initial_members(self) -> tuple[NodeConfig, ...]:
         """Return the members with which a new cluster is founded. `QuorumView` has those of a running one."""
