@@ -57,6 +57,7 @@ before the split into subpackages.
 - [Quorums of five, and members that change](decisions/quorum-changes.md)
 - [Membership, and disks that leave](decisions/membership.md)
 - [Zones](decisions/zones.md)
+- [Draining and automatic replacement](decisions/automatic-replacement.md)
 - [The stored placement](decisions/stored-placement.md)
 
 ## Object storage

@@ -23,6 +23,7 @@ from expunge.control.erasure.purge import PurgeTracker
 from expunge.control.ingest import IngestTracker, OpenIngestAttempt
 from expunge.control.loading import LoadedState, load_state
 from expunge.control.nodes.membership import Membership
+from expunge.control.nodes.replaced_volumes import ReplacedVolumeTracker
 from expunge.control.nodes.trainers import TrainerPool
 from expunge.control.nodes.unread_disks import UnreadDiskTracker
 from expunge.control.retention import RetentionManager
@@ -91,6 +92,7 @@ class ControlMachine:
         self.grantors = GrantorTracker(self.write_batch, stored, quorum, config.serving.lease_seconds)
         self.membership = Membership(self.write_batch, stored, config.cluster, now)
         self.membership.apply_catalog(self.shards.catalog)
+        self.replaced_volumes = ReplacedVolumeTracker(self.write_batch, stored, self.membership, config.cluster)
         self.purge = PurgeTracker(self.membership, leader_term)
         self.unread_data = next(load_values(stored, UNREAD_DATA_KEY, protocol.UnreadData), None)
         self.unread_disks = UnreadDiskTracker(
@@ -198,7 +200,9 @@ class ControlMachine:
             case protocol.PollJobs():
                 self._handle_trainer_poll(request)
             case protocol.PollSweep():
+                is_new_name = request.node.name not in self.membership.members
                 member = self.membership.record_poll(request, self.now)
+                self.replaced_volumes.record_poll(request, is_new_name, self.unix_time)
                 self.purge.record_sweep(member, request)
                 self.unread_disks.record_poll(request, member.swept_round)
                 self._record_lost_models(request.lost_keys)
@@ -450,11 +454,21 @@ class ControlMachine:
         self.ensembles.reconcile_ensembles(self.unix_time)
         self.retention.reconcile_retention(self.now, self.unix_time)
         self.membership.remove_timed_out_draining_stores(self.now)
+        self._apply_volume_policy()
         self.trainers.set_storage_nodes(self.membership.list_placed_nodes())
         self._drop_old_skipped_attempts()
         self.purge.advance_erasures(
             self.erasures, self.ingest.get_filtered_sequence(), self.archive, self.now, self.unix_time
         )
+
+    def _apply_volume_policy(self) -> None:
+        """After a recovery, a replaced volume may hold the only copy of some records, so the operator decides."""
+        if (
+            self.config.cluster.replaced_volumes_are_destroyed
+            and not (self.recovery.get_unseen_report() or self.unread_disks.may_have_unread_data())
+            and self.replaced_volumes.declare_volumes(self.grantors.list_member_names(), self.now)
+        ):
+            self.purge.require_next_round()
 
     def _create_job(self, shard: Shard, kind: JobKind) -> protocol.Job:
         target_ids = shard.record.copy_target_ids if kind == "copy" else ()

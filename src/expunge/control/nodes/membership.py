@@ -173,6 +173,27 @@ class Membership:
         records = self.previous_directories.values()
         return [record for record in records if (record.node.name, record.node.host) == (node.name, node.host)]
 
+    def list_replaced_directories(self, now: float) -> dict[str, MemberRecord]:
+        """Return, by id, the previous directories on a known disk whose node runs on another, and cannot see them."""
+        records = {}
+        for directory_id, record in self.previous_directories.items():
+            member = self.members.get(record.node.name)
+            if member is None or member.report is None or not self._is_running(member, now):
+                continue
+            if record.disk_id not in ("", _UNKNOWN_DISK_ID, member.record.disk_id):
+                is_local = record.node.host == member.record.node.host and record.directory != member.record.directory
+                if not is_local or record.directory in member.report.absent_directories:
+                    records[directory_id] = record
+        return records
+
+    def list_running_members(self, now: float) -> list[Member]:
+        """Return the members that poll, and have swept their disks since they started."""
+        return [member for member in self.members.values() if self._is_running(member, now)]
+
+    def get_silent_seconds(self, member: Member, now: float) -> float:
+        """Return how long this leader has had no poll from `member`."""
+        return now - max(member.contact_time, self._start_time)
+
     def find_sender(self, request: PollSweep) -> Member | None:
         if request.disk_id in self._removed_disk_ids:
             return self.draining_stores.get(request.disk_id)
@@ -313,7 +334,10 @@ class Membership:
         return records == [previous] and previous.directory in request.deleted_directories
 
     def _has_timed_out(self, member: Member, now: float) -> bool:
-        return now - max(member.contact_time, self._start_time) > DRAINING_TIMEOUT_SECONDS
+        return self.get_silent_seconds(member, now) > DRAINING_TIMEOUT_SECONDS
+
+    def _is_running(self, member: Member, now: float) -> bool:
+        return member.swept_round > 0 and not self._has_timed_out(member, now)
 
     def _save_member(self, record: MemberRecord) -> Member:
         old_member = self.members.get(record.node.name)

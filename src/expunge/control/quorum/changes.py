@@ -15,6 +15,8 @@ The Applied stage cannot be reverted, so it waits only for the members that the 
 
 from collections.abc import Collection, Iterable, Mapping, Set
 
+from msgspec.structs import replace
+
 from expunge.api import QuorumStatus
 from expunge.config import NodeConfig, Quorum, QuorumAction, QuorumChange, Service
 from expunge.errors import InvalidInputError, NotFoundError
@@ -123,9 +125,10 @@ def advance_change(quorum: Quorum) -> Quorum:
     """Return the record of the next stage of `quorum.change`."""
     assert quorum.change is not None
     if is_change_applied(quorum):
-        return _create_next_record(quorum, None)
+        return replace(_create_next_record(quorum, None), vacancy=quorum.vacancy)
     members = tuple(node for node in quorum.list_nodes() if quorum.change.action == "add" or node != quorum.change.node)
-    return quorum.create_next_generation(members, quorum.change)
+    vacancy = quorum.vacancy if quorum.change.action == "remove" else None
+    return replace(quorum.create_next_generation(members, quorum.change), vacancy=vacancy)
 
 
 def create_quorum_status(progress: QuorumProgress) -> QuorumStatus:

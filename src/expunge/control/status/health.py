@@ -64,6 +64,7 @@ PROBLEM_SEVERITIES: dict[str, Severity] = {
     "node_slow": "notice",
     "disk_slow": "notice",
     "zones_incomplete": "notice",
+    "volume_returned": "notice",
     "node_draining": "notice",
     "quorum_changing": "notice",
     "no_records": "notice",

@@ -41,6 +41,7 @@ WARNING_PROBLEM_CODES = ("audit_failed", "objects_lost")
 # restart without failing it. A notice then remains for whoever looks at the cluster next.
 DEADLINE_MISS_PROBLEM_SECONDS = 300
 DEADLINE_MISS_NOTICE_SECONDS = 86_400
+RETURNED_VOLUME_NOTICE_SECONDS = 86_400
 
 
 # A committed version that is not active after this time is a health problem.
@@ -225,6 +226,13 @@ def _list_leader_problems(machine: ControlMachine) -> Iterator[Problem]:
         yield create_problem("unswept_directory", message)
     for member in machine.membership.draining_stores.values():
         yield create_problem("node_draining", f"{member.record.node.name} was removed, and still holds objects.")
+    for volume in machine.replaced_volumes.list_returned_volumes(machine.unix_time - RETURNED_VOLUME_NOTICE_SECONDS):
+        yield create_problem(
+            "volume_returned",
+            f"The replaced volume of {volume.node_name} with disk_id {volume.disk_id} has returned at"
+            f" {convert_time(volume.returned_at):%Y-%m-%d %H:%M:%S} UTC, although replaced_volumes_are_destroyed is"
+            " set. Until its sweep, it may have held records of erasures that were reported as purged.",
+        )
     missed_at = machine.erasures.last_deadline_miss_at
     if missed_at is not None and (elapsed_seconds := machine.unix_time - missed_at) < DEADLINE_MISS_NOTICE_SECONDS:
         yield create_problem(

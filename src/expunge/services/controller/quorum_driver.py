@@ -1,7 +1,7 @@
 """The leader's I/O for the quorum changes of `control/quorum/changes.py`.
 
-The driver keeps no state. Each step starts from the committed record, and commits the next by comparing with it, so a
-crash or a deposed leader can only delay a change.
+The driver keeps only timers. Each step starts from the committed record, and commits the next by comparing with it, so
+a crash or a deposed leader can only delay a change.
 """
 
 import asyncio
@@ -23,6 +23,7 @@ from expunge.control.quorum.changes import (
     is_change_applied,
     plan_request,
 )
+from expunge.control.quorum.replacement import ReplacementPlanner
 from expunge.errors import ExpungeError, InvalidInputError, StateChangedError, UnavailableError
 from expunge.formats import EPOCH_SHIFT
 from expunge.identity.claims import Incarnation
@@ -112,12 +113,13 @@ class QuorumDriver:
 
     async def run_steps(self, machine: ControlMachine, announce_quorum: Callable[[Quorum], Awaitable[None]]) -> None:
         """Run for one term. `announce_quorum` passes a record to `machine`, which sends it to the grantors."""
+        planner = ReplacementPlanner(self._cluster.replacement_timeout_seconds)
         while True:
             self._has_work.clear()
             try:
                 stored_data, quorum = await self._read_quorum()
                 await announce_quorum(quorum)
-                self._wait_reason = await self._run_step(machine, stored_data, quorum)
+                self._wait_reason = await self._run_step(machine, planner, stored_data, quorum)
             except ExpungeError as error:
                 self._wait_reason = str(error)
             is_idle = self._wait_reason is None
@@ -130,7 +132,9 @@ class QuorumDriver:
         if self._etcd is not None:
             await self._etcd.close()
 
-    async def _run_step(self, machine: ControlMachine, stored_data: bytes | None, quorum: Quorum) -> str | None:
+    async def _run_step(
+        self, machine: ControlMachine, planner: ReplacementPlanner, stored_data: bytes | None, quorum: Quorum
+    ) -> str | None:
         """Commit the next stage of the current change, or return what it waits for."""
         epoch = machine.versions.header.version >> EPOCH_SHIFT
         is_outdated = quorum.history_number < epoch or quorum.incarnation.number < self.incarnation.number
@@ -146,6 +150,9 @@ class QuorumDriver:
         is_first_generation = quorum.generation <= FIRST_QUORUM_GENERATION
         if quorum.get_rank() > self._published_rank:
             await self._publish_quorum(quorum, [] if is_first_generation else machine.membership.list_storage_nodes())
+        if (next_quorum := await self._plan_replacement(machine, planner, quorum)) != quorum:
+            await self._commit_quorum(stored_data, next_quorum)
+            return None
         if is_first_generation:
             return None
         if (change := quorum.change) is None:
@@ -163,6 +170,16 @@ class QuorumDriver:
             return "the leases that the old members granted may not have expired"
         await self._commit_quorum(stored_data, advance_change(quorum))
         return None
+
+    async def _plan_replacement(self, machine: ControlMachine, planner: ReplacementPlanner, quorum: Quorum) -> Quorum:
+        if self._settings.is_local_cluster or not self._cluster.replacement_timeout_seconds:
+            return quorum
+        if quorum.change:
+            return planner.plan_reversal(quorum, time.monotonic())
+        reports = await self._call_supervisors(quorum.members, quorum)
+        membership, now = machine.membership, time.monotonic()
+        running_nodes = [member.record.node for member in membership.list_running_members(now)]
+        return planner.plan_change(quorum, reports, membership.list_storage_nodes(), running_nodes, now)
 
     async def _reconcile_etcd(self) -> str | None:
         """Make the members of managed etcd match the record, or return what that waits for. A node adds itself."""
