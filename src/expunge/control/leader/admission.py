@@ -30,6 +30,8 @@ MAX_ENTRY_ERASURES = 4000
 # About 200 MB. A refused list is sent again after a pause, in which the retrains start without it.
 MAX_QUEUED_TOMBSTONES = 6_000_000
 MAX_UNFINISHED_ERASURES = 500_000
+# Further submissions share their lookups. A call to the ledger for each of thousands would stall the heartbeats.
+MAX_OPEN_LOOKUPS = 16
 
 
 @dataclass(slots=True)
@@ -88,6 +90,8 @@ class ErasureAdmission:
         self._has_new_submission = False
         self._lookup_ids = itertools.count()
         self._open_lookups: dict[int, _Lookup] = {}
+        # The lookups that wait until fewer are open, each with its ids.
+        self._unsent_lookups: deque[tuple[_Lookup, list[str]]] = deque()
         # New erasures in this term. A repeated request does not count.
         self.admitted_count = 0
 
@@ -152,6 +156,7 @@ class ErasureAdmission:
     def handle_lookup(self, event: FinishedErasuresRead) -> None:
         lookup = self._open_lookups.pop(event.lookup_id)
         lookup.statuses = {erasure_id: details.status for erasure_id, details in event.erasures.items()}
+        self._send_lookups()
         if self._group is None:
             self._start_group()
         elif lookup is self._group.repeated_lookup:
@@ -212,11 +217,19 @@ class ErasureAdmission:
         return {erasure.id: unfinished[erasure.id] for erasure in erasures if erasure.id in unfinished}
 
     def _start_lookup(self, erasures: Iterable[LedgerErasure]) -> _Lookup:
-        tracker, lookup_id = self._machine.erasures, next(self._lookup_ids)
-        lookup = self._open_lookups[lookup_id] = _Lookup(tracker.evicted_count)
-        erasure_ids = [erasure.id for erasure in erasures if erasure.id not in tracker.unfinished]
-        self._commands.append(ReadFinishedErasures(lookup_id, erasure_ids))
+        tracker, unsent = self._machine.erasures, self._unsent_lookups
+        if not unsent or len(unsent[-1][1]) >= MAX_ENTRY_ERASURES:
+            unsent.append((_Lookup(tracker.evicted_count), []))
+        lookup, erasure_ids = unsent[-1]
+        erasure_ids += [erasure.id for erasure in erasures if erasure.id not in tracker.unfinished]
+        self._send_lookups()
         return lookup
+
+    def _send_lookups(self) -> None:
+        while self._unsent_lookups and len(self._open_lookups) < MAX_OPEN_LOOKUPS:
+            lookup_id = next(self._lookup_ids)
+            self._open_lookups[lookup_id], erasure_ids = self._unsent_lookups.popleft()
+            self._commands.append(ReadFinishedErasures(lookup_id, erasure_ids))
 
     def _take_submissions(self) -> list[_Submission]:
         """Remove the submissions for one entry from each queue, up to the first whose lookup has no result.

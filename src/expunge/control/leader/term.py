@@ -50,6 +50,9 @@ HEARTBEAT_SECONDS = 0.25
 MAX_COMMIT_SECONDS = 2
 POLL_SECONDS = 0.5
 MAX_UNANSWERED_REQUESTS = 20_000
+# A new member changes the placement, which takes 20 ms at 4,096 shards. Further ones wait for the next iterations, so
+# that the start of 200 nodes costs no election.
+MAX_JOINS_PER_ITERATION = 4
 # A reply that shows a version waits this long at most until a predictor serves that version.
 MAX_ACTIVATION_WAIT_SECONDS = 1
 # A leader whose ledger command has failed for this long steps down, since a standby may still reach the ledger.
@@ -304,7 +307,7 @@ class Leader:
     def _start_iteration(self, clock: ClockReading, must_commit: bool) -> None:
         self.machine.start_iteration(clock.monotonic_time, clock.unix_time)
         self._has_new_watermark = self._has_new_report = self._archive.needs_iteration = False
-        self._applied_requests, self._queued_requests = self._queued_requests, []
+        self._take_queued_requests()
         for request in self._applied_requests:
             must_commit |= request.is_linearizable
             try:
@@ -322,6 +325,15 @@ class Leader:
             self._commands.append(events.Commit(changes))
         else:
             self._finish_iteration(clock.monotonic_time)
+
+    def _take_queued_requests(self) -> None:
+        requests, self._queued_requests, join_count = self._queued_requests, [], 0
+        for request in requests:
+            poll = request.poll.request if request.poll else None
+            is_join = isinstance(poll, protocol.PollSweep) and poll.node.name not in self.machine.membership.members
+            join_count += is_join
+            is_delayed = is_join and join_count > MAX_JOINS_PER_ITERATION
+            (self._queued_requests if is_delayed else self._applied_requests).append(request)
 
     def _handle_commit(self, commit_number: int, clock: ClockReading) -> None:
         if self._commit_start is None:
