@@ -83,6 +83,21 @@ The first changes landed together, and have no figures of their own.
 
 The agent runs in clusters of every size, so that every test exercises it. Rounds use it only from 64 predictors, since there the hop would be a large part of a request's wait.
 
+## Overload
+
+3,000 single erasures a second, each in a call of its own, at 200 nodes on a machine with a load average of 100. One run before the two changes, and one after.
+
+| | Before | After |
+|---|---|---|
+| Elections while the nodes joined | 2 | 0 |
+| Elections under the erasures | One every few seconds, without an end | 0 |
+| Predictors stopped | 67% of the time | Never |
+| Acknowledgments | None in the first 20 s | After up to 45 s, with a queue that levelled off at 75,000. The run ended at its timeout of 50 s |
+
+A join changes the placement, which was half of the leader's profile while the nodes joined, and one iteration applied all waiting joins. It now applies four. Each submission
+also had its own lookup in the ledger, and a new leader got thousands at once. That this caused the later elections is inferred from the fix, without a profile. Beyond 16 open
+lookups, submissions now share one. No request was refused, because the queue stayed far below its limit of 500,000.
+
 ## What failed
 
 - **Hedged rounds fed an overload.** A round was repeated after 10 ms whatever the grantors' latency. With starved stand-ins, 200 predictors sent 3,700 rounds a second for one version in two seconds.
