@@ -41,7 +41,8 @@ from expunge.control.state.skipped_attempts import (
 )
 from expunge.control.state.write_batch import Changes, load_values
 from expunge.control.versions.acknowledgment import GrantorTracker, Requirement
-from expunge.control.versions.activation import PredictorRegistry, VersionActivator
+from expunge.control.versions.activation import VersionActivator
+from expunge.control.versions.predictors import PredictorRegistry
 from expunge.control.versions.tracker import VersionTracker
 from expunge.errors import ConflictError, EnsembleBusyError, InvariantError, NotFoundError
 from expunge.format_versions import CONTROL_STATE_FORMAT

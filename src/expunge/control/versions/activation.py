@@ -17,8 +17,7 @@ from msgspec.structs import replace
 from expunge.catalog import DEFAULT_ENSEMBLE_ID, get_ensemble_id
 from expunge.control.quorum.lease import NO_VERSION
 from expunge.control.state.deltas import DeltaLog, Pages, create_page_deltas
-from expunge.control.versions.predictors import PREDICTOR_TIMEOUT_SECONDS, holds_version
-from expunge.control.versions.predictors import PredictorRegistry as PredictorRegistry
+from expunge.control.versions.predictors import PREDICTOR_TIMEOUT_SECONDS, PredictorRegistry, holds_version
 from expunge.formats import ObjectReference, VersionHeader, Voter, parse_shard_group
 from expunge.protocol import PlacedNode, PollVersion, VersionUpdate
 
