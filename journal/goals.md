@@ -19,8 +19,8 @@ No speed work merges while a known bug loses data or gives a wrong answer, so mo
 | A newcomer deploys, erases a list and restores from the manual | Not tried | Yes | Met in [a model-run test](decisions/manual-test.md), without systemd and with one guess |
 | Lines of source | 65,400 | None | 67,400. The rules deleted guesses, but identity, pins and the launcher added more. |
 
-Two measurements have no target yet, and are too slow for a wave of 5 s. `erase --file` takes about 8 CPU-seconds to read and check 500,000 rows on a busy machine, in
-Python loops. Each ingest now waits for a write to the ledger archive, which adds 1 to 4 ms on a local disk and is not measured with a bucket.
+Two measurements have no target yet, and are too slow for a wave of 5 s. `erase --file` takes 1.4 to 5.3 CPU-seconds to read and check 500,000 rows on a busy machine, where it took
+5 to 15 ([entry](decisions/wave-admission.md)). Each ingest now waits for a write to the ledger archive, which adds 1 to 4 ms on a local disk and is not measured with a bucket.
 
 ## The main job
 

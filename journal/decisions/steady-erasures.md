@@ -37,3 +37,14 @@ throughout, to acknowledge 3 s sooner. The target at the medium size is a purge 
 | Sums a second | 39 | 20 | 38 | 15 |
 
 The cost is the median acknowledgment. At 128 shards most wait for their retrain, and at 4,096 for the next group of fences.
+
+## On a cluster
+
+`benchmarks/steady_erasures.py --profile medium --scale 0.025 --shards 32 --nodes 3 --slots-per-node 2 --rate 1000 --connections 128 --ingest-rate 1250 --seconds 330` at ca32d315, once, on four CPUs of a machine with
+a load of over 100. Every check passed. The trainers were starved (a retrain took 2.3 s in place of 0.15 s), so this is a permanent backlog, and no comparison with the figures under Problem.
+
+| Mean share voting | Purge, p50; p99 | Acknowledgment, p50; p99 | Rewrites |
+|---|---|---|---|
+| 99.6% | 79; 183 s | 6.0; 14 s | 62 |
+
+An eighth of six slots is one rewrite at a time, so a cycle of the 32 shards took about 170 s. Under such a backlog the purge time is that cycle, and the rule only keeps it moving.
