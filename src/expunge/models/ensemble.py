@@ -7,13 +7,7 @@ from expunge.config import TrainingSpecification
 from expunge.models.base import Array, Inputs, Model, Weights, has_mean_weights
 from expunge.models.fused_ensemble import FusedEnsemble, Fusion
 from expunge.models.linear_fusion import LinearFusion
-from expunge.models.logistic import LogisticModel
-from expunge.models.logistic_fusions import ConfidenceWeightedFusion, MeanLogitFusion
 from expunge.models.registry import load_model
-from expunge.models.subword import SubwordModel
-from expunge.models.subword_fusion import CountWeightedFusion, SubwordMeanLogitFusion
-from expunge.models.subword_v1 import SubwordModelV1
-from expunge.models.subword_v1_fusion import CountWeightedFusionV1
 from expunge.models.voter_ensemble import VoterEnsemble
 
 
@@ -47,18 +41,37 @@ def create_fusion(specification: TrainingSpecification, model: Model) -> Fusion 
         from expunge.models.named_subword import NamedSubwordFusion
 
         return NamedSubwordFusion(specification)
-    if type(model) is LogisticModel and aggregation == "mean_logit":
-        return MeanLogitFusion(model)
-    if type(model) is LogisticModel and aggregation == "confidence_weighted":
-        return ConfidenceWeightedFusion(model)
-    if type(model) is SubwordModel and aggregation == "mean_logit":
-        return SubwordMeanLogitFusion(model)
-    if type(model) is SubwordModel and aggregation == "count_weighted":
-        return CountWeightedFusion(model, specification.ensemble.shard_count)
-    if type(model) is SubwordModelV1 and aggregation == "mean_logit":
-        return MeanLogitFusion(model)
-    if type(model) is SubwordModelV1 and aggregation == "count_weighted":
-        return CountWeightedFusionV1(model, specification.ensemble.shard_count)
+    return _create_built_in_fusion(model, aggregation, specification.ensemble.shard_count)
+
+
+def _create_built_in_fusion(model: Model, aggregation: str, shard_count: int) -> Fusion | None:
+    """Importing a model loads its kernels, so this imports only the modules that belong to `model`."""
+    match type(model).__module__:
+        case "expunge.models.logistic":
+            from expunge.models.logistic import LogisticModel
+            from expunge.models.logistic_fusions import ConfidenceWeightedFusion, MeanLogitFusion
+
+            if type(model) is LogisticModel and aggregation == "mean_logit":
+                return MeanLogitFusion(model)
+            if type(model) is LogisticModel and aggregation == "confidence_weighted":
+                return ConfidenceWeightedFusion(model)
+        case "expunge.models.subword":
+            from expunge.models.subword import SubwordModel
+            from expunge.models.subword_fusion import CountWeightedFusion, SubwordMeanLogitFusion
+
+            if type(model) is SubwordModel and aggregation == "mean_logit":
+                return SubwordMeanLogitFusion(model)
+            if type(model) is SubwordModel and aggregation == "count_weighted":
+                return CountWeightedFusion(model, shard_count)
+        case "expunge.models.subword_v1":
+            from expunge.models.logistic_fusions import MeanLogitFusion
+            from expunge.models.subword_v1 import SubwordModelV1
+            from expunge.models.subword_v1_fusion import CountWeightedFusionV1
+
+            if type(model) is SubwordModelV1 and aggregation == "mean_logit":
+                return MeanLogitFusion(model)
+            if type(model) is SubwordModelV1 and aggregation == "count_weighted":
+                return CountWeightedFusionV1(model, shard_count)
     return None
 
 

@@ -5,6 +5,7 @@ their products need 48 bits.
 """
 
 from functools import partial
+from typing import TYPE_CHECKING
 
 import numpy as np
 
@@ -12,9 +13,11 @@ from expunge.errors import InvalidInputError
 from expunge.models.base import Array, Weights
 from expunge.models.fused_ensemble import Accumulators, ScoreFunction
 from expunge.models.kernels import fixed_point
-from expunge.models.logistic import CONFIDENCE_SCALE, LogisticModel
-from expunge.models.subword import SubwordModel
-from expunge.models.subword_v1 import SubwordModelV1
+
+if TYPE_CHECKING:  # Importing a model loads its kernels.
+    from expunge.models.logistic import LogisticModel
+    from expunge.models.subword import SubwordModel
+    from expunge.models.subword_v1 import SubwordModelV1
 
 # The total confidence at which a merged weight is half of the voters' weighted mean.
 CONFIDENCE_PRIOR = 0.1
@@ -41,7 +44,7 @@ def check_weight_count(weights: Array, expected_count: int) -> None:
 
 
 class MeanLogitFusion:
-    def __init__(self, model: LogisticModel | SubwordModel | SubwordModelV1) -> None:
+    def __init__(self, model: "LogisticModel | SubwordModel | SubwordModelV1") -> None:
         self._model = model
 
     def create_accumulators(self) -> Accumulators:
@@ -64,7 +67,7 @@ class ConfidenceWeightedFusion:
     has a high confidence, and so outweighs the small weights that hash collisions give the feature in other voters.
     """
 
-    def __init__(self, model: LogisticModel) -> None:
+    def __init__(self, model: "LogisticModel") -> None:
         self._model = model
 
     def create_accumulators(self) -> Accumulators:
@@ -82,6 +85,8 @@ class ConfidenceWeightedFusion:
         )
 
     def merge_accumulators(self, accumulators: Accumulators, voter_count: int) -> ScoreFunction:
+        from expunge.models.logistic import CONFIDENCE_SCALE
+
         weights, prior = np.empty(self._model.weight_count, np.int32), CONFIDENCE_PRIOR / CONFIDENCE_SCALE
         fixed_point.divide_sums(accumulators["products"], accumulators["confidences"], prior, _MERGED_UNITS, weights)
         scale, bias = self._model.weight_scale / _MERGED_UNITS, compute_mean_bias(accumulators, voter_count)

@@ -1,7 +1,10 @@
 """Compiles the Numba kernels, or loads them from their cache, before the first request needs them."""
 
+import importlib
+
 import numpy as np
 import pyarrow as pa
+from numba.core.event import install_recorder
 
 from expunge.catalog import DEFAULT_ENSEMBLE_ID
 from expunge.config import EnsembleConfig, TrainingSpecification
@@ -16,8 +19,23 @@ from expunge.models.weights import decode_weights, encode_weights
 from expunge.training.audit import train_records
 from expunge.training.state_delta import DeltaEncoder, apply_delta, copy_state
 
+# Together these import the kernels of `logistic` and of both versions of `subword`.
+_MODEL_MODULE_NAMES = ("logistic", "subword_fusion", "subword_v1_fusion")
+
 
 def compile_kernels(specification: TrainingSpecification) -> None:
+    """Load the kernels of `specification`. If the cache lacks one, also compile those of the other built-in models.
+
+    A serving process that loads an ensemble of another model then finds its kernels in the cache.
+    """
+    with install_recorder("numba:compile") as compilations:
+        _run_kernels(specification)
+    if compilations.buffer:
+        for name in _MODEL_MODULE_NAMES:
+            importlib.import_module(f"expunge.models.{name}")
+
+
+def _run_kernels(specification: TrainingSpecification) -> None:
     """Run every kernel of ingest, training and prediction once, on one placeholder record."""
     check_value_count(b"[0]", 1)
     split_byte_planes(np.zeros(1, np.int64), np.empty((8, 1), np.uint8))
