@@ -2,15 +2,20 @@
 
 import atexit
 import contextlib
+import gc
 import os
 import signal
 import sys
+
+# With the default of 700, collections take up to a tenth of a command's time, mostly during its imports.
+_GC_ALLOCATION_THRESHOLD = 50_000
 
 
 def main() -> None:
     # The kernel discards a signal to PID 1 unless it has a handler, so this precedes the slow imports.
     if os.getpid() == 1:
         signal.signal(signal.SIGTERM, lambda signal_number, _: os._exit(128 + signal_number))
+    gc.set_threshold(_GC_ALLOCATION_THRESHOLD)
     exit_status: int | None = None
 
     @atexit.register  # The first handler runs last.

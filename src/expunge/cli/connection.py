@@ -6,12 +6,10 @@ from pathlib import Path
 
 from cyclopts import Parameter
 
-from expunge.client.description import DESCRIPTION_FILE_NAME, read_description
+from expunge.client.description import DEFAULT_DATA_DIRECTORY, DESCRIPTION_FILE_NAME, read_description
 from expunge.client.endpoints import parse_urls
 from expunge.client.sync_client import Client
 from expunge.errors import InvalidInputError
-
-DEFAULT_DATA_DIRECTORY = Path("expunge-data")
 
 
 @Parameter(name="*", group="Connection")

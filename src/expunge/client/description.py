@@ -8,6 +8,7 @@ from msgspec import Struct
 from expunge.config import Role
 from expunge.errors import InvalidInputError, UnavailableError
 
+DEFAULT_DATA_DIRECTORY = Path("expunge-data")
 DESCRIPTION_FILE_NAME = "cluster.json"
 
 

@@ -129,7 +129,7 @@ def run_fork_server() -> NoReturn:
     set_process_label("fork-server")
     gc.disable()  # Collections took a quarter of the time of the imports.
     _load_modules(preload)
-    freeze_objects()
+    gc.freeze()  # A collection first would take a tenth of the start, and free few pages.
     gc.enable()
     _serve_requests()
     os._exit(0)

@@ -7,9 +7,9 @@ from typing import Annotated
 
 from cyclopts import Parameter
 
-from expunge.cli.connection import DEFAULT_DATA_DIRECTORY
 from expunge.cli.foreground import run_in_foreground
 from expunge.cli.output import print_result
+from expunge.client.description import DEFAULT_DATA_DIRECTORY
 from expunge.cluster.deployment import ALL_ROLES, resolve_node_deployment
 from expunge.cluster.files import lock_data_directory
 from expunge.cluster.kernel_cache import select_kernel_cache

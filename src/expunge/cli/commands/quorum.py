@@ -6,8 +6,9 @@ from pathlib import Path
 from cyclopts import App
 
 from expunge.api import QuorumStatus
-from expunge.cli.connection import DEFAULT_CONNECTION, DEFAULT_DATA_DIRECTORY, ConnectionOptions, open_client
+from expunge.cli.connection import DEFAULT_CONNECTION, ConnectionOptions, open_client
 from expunge.cli.output import print_result
+from expunge.client.description import DEFAULT_DATA_DIRECTORY
 from expunge.cluster.quorum_resume import declare_running_disks_current
 
 run_quorum = App(

@@ -6,8 +6,8 @@ import sys
 from pathlib import Path
 from typing import Literal
 
-from expunge.cli.connection import DEFAULT_DATA_DIRECTORY
 from expunge.cli.output import create_progress, print_result
+from expunge.client.description import DEFAULT_DATA_DIRECTORY
 from expunge.cluster.backup.directory import Backup
 from expunge.cluster.backup.restoration import RestoreObserver, RestoreOptions, RestoreResult
 from expunge.cluster.backup.restore_archives import read_cluster_id

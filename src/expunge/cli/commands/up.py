@@ -4,8 +4,8 @@ import dataclasses
 from pathlib import Path
 from typing import Literal
 
-from expunge.cli.connection import DEFAULT_DATA_DIRECTORY
 from expunge.cli.foreground import run_in_foreground
+from expunge.client.description import DEFAULT_DATA_DIRECTORY
 from expunge.cluster.deployment import read_stored_cluster, resolve_local_deployment
 from expunge.cluster.files import lock_data_directory
 from expunge.errors import InvalidInputError
