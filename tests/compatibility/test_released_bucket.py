@@ -7,7 +7,7 @@ import pytest
 from tests.support.commands import get_json_output
 from tests.support.disks import create_canary
 from tests.support.machines import REPOSITORY_DIRECTORY, MachineCluster
-from tests.support.released import adapt_sdk_to_release, extract_released_build
+from tests.support.released import adapt_sdk_to_release, prepare_released_build
 from tests.support.system import compute_expected_digests, create_records, get_settled_digests, remove_users
 from tests.system.test_s3 import find_objects
 
@@ -21,12 +21,12 @@ class RestorableCluster(MachineCluster):
 
 # Release 0.1.0 recorded no owner of its prefix, and all later ones did.
 @pytest.mark.parametrize("release", ["0.1.0", "0.3.0"])
-def test_upgraded_and_emptied_node_keeps_its_bucket_prefix(tmp_path, monkeypatch, garage, release):
+def test_upgraded_and_emptied_node_keeps_its_bucket_prefix(tmp_path, tmp_path_factory, monkeypatch, garage, release):
     adapt_sdk_to_release(monkeypatch, release)
     records, canary = create_records(), create_canary("ann")
     expected_digests = compute_expected_digests(remove_users(records, ["u0"]))
     tables = garage.format_config().removeprefix('[cluster]\nobject_store = "s3"\n') + '[model]\nname = "logistic"\n'
-    build_directory = extract_released_build(release, tmp_path / "released")
+    build_directory = prepare_released_build(release, tmp_path_factory)
     with RestorableCluster(tmp_path, 'object_store = "s3"\n', tables, build_directory, "a") as cluster:
         cluster.start_nodes()
         with cluster.create_client() as client:

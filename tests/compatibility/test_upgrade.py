@@ -8,7 +8,7 @@ import pytest
 from expunge.cluster.deployment import ALL_ROLES
 from tests.support.commands import get_json_output, run_expunge
 from tests.support.machines import NODE_NAMES, REPOSITORY_DIRECTORY, MachineCluster
-from tests.support.released import RELEASED_COMMITS, adapt_sdk_to_release, extract_released_build
+from tests.support.released import RELEASED_COMMITS, adapt_sdk_to_release, prepare_released_build
 from tests.support.system import (
     SHARD_COUNT,
     SLICE_COUNT,
@@ -62,9 +62,11 @@ def count_unanswered_checkpoint_reads(cluster, shard_index):
         *((release, MachineCluster) for release in ("0.1.0", "0.2.0", "0.3.0")),
     ],
 )
-def test_upgrade_keeps_records_erasures_and_checkpoints(tmp_path, monkeypatch, release, cluster_class):
+def test_upgrade_keeps_records_erasures_and_checkpoints(
+    tmp_path, tmp_path_factory, monkeypatch, release, cluster_class
+):
     adapt_sdk_to_release(monkeypatch, release)
-    released_directory = extract_released_build(release, tmp_path / "released")
+    released_directory = prepare_released_build(release, tmp_path_factory)
     # A file of 0.1.0 names no model, so the upgraded nodes must take it from the stored specification.
     model_table = "" if release == "0.1.0" else '[model]\nname = "logistic"\n'
     with cluster_class(tmp_path, extra_tables=model_table, build_directory=released_directory) as cluster:

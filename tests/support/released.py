@@ -1,8 +1,10 @@
 """The code of each earlier release, from the repository's history."""
 
+import fcntl
 import io
 import os
 import subprocess
+import sys
 import tarfile
 from pathlib import Path
 
@@ -17,6 +19,12 @@ RELEASED_COMMITS = {
     "0.3.0": "92ff6b74a40ec0368f8ebbd6133efdd0c60a026b",
     "0.7.0": "251309f7afd8e0eff986625e748a89d8a55993fe",
 }
+COMPILATION_CODE = """
+import expunge.services.gateway.server
+from expunge.config import ModelConfig, TrainingSpecification
+from expunge.training.compilation import compile_kernels
+compile_kernels(TrainingSpecification(model=ModelConfig("logistic")))
+"""
 
 
 def adapt_sdk_to_release(monkeypatch: pytest.MonkeyPatch, release: str) -> None:
@@ -32,11 +40,28 @@ def adapt_sdk_to_release(monkeypatch: pytest.MonkeyPatch, release: str) -> None:
         monkeypatch.setattr(bodies, "encode_json", encode_without_defaults)
 
 
-def extract_released_build(release: str, output_directory: Path) -> Path:
+def prepare_released_build(release: str, tmp_path_factory: pytest.TempPathFactory) -> Path:
+    """Return the directory of `release`, which all workers of the test run share, with its kernels compiled.
+
+    Each node of each test would otherwise compile them, for about 30 CPU-seconds.
+    """
+    run_directory = tmp_path_factory.getbasetemp()
+    if "PYTEST_XDIST_WORKER" in os.environ:
+        run_directory = run_directory.parent
+    directory = run_directory / f"release-{release}"
+    with open(f"{directory}.lock", "w") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        if not directory.exists():
+            _extract_released_build(release, directory)
+            environment = os.environ | {"PYTHONPATH": str(directory / "src")}
+            subprocess.run([sys.executable, "-c", COMPILATION_CODE], env=environment, check=True)
+    return directory
+
+
+def _extract_released_build(release: str, output_directory: Path) -> None:
     command = ["git", "-C", REPOSITORY_DIRECTORY, "archive", RELEASED_COMMITS[release], "src", "deploy"]
     result = subprocess.run(command, capture_output=True, check=bool(os.environ.get("CI")))
     if result.returncode != 0:
         pytest.skip(f"this checkout lacks commit {RELEASED_COMMITS[release]}")
     with tarfile.open(fileobj=io.BytesIO(result.stdout)) as archive:
         archive.extractall(output_directory, filter="data")
-    return output_directory
