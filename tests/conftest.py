@@ -4,7 +4,7 @@ import gc
 import itertools
 import os
 import shutil
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Generator, Iterator
 from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
@@ -21,6 +21,17 @@ pytest_plugins = ["tests.support.scheduling"]
 
 # As in a role's process. The default spends up to a tenth of the time of the simulations on collections.
 gc.set_threshold(GC_ALLOCATION_THRESHOLD)
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_collection() -> Generator[None, object, object]:
+    """The modules and the test items live until the end, so no garbage collection needs to traverse them."""
+    gc.disable()
+    try:
+        return (yield)
+    finally:
+        gc.freeze()
+        gc.enable()
 
 
 @pytest.fixture(scope="session", autouse=True)

@@ -12,7 +12,11 @@ from expunge.models.registry import load_model
 from expunge.models.weights import compute_weights_digest, decode_weights
 from expunge.training.training_state import LocalTrainingState
 
-torch = pytest.importorskip("torch")
+
+@pytest.fixture(autouse=True)
+def torch():
+    """An import during the collection would cost each worker 2 CPU-seconds."""
+    return pytest.importorskip("torch")
 
 
 def create_specification(class_name="DropoutModel", label_names=(), seed=0, device="cpu", **options):
@@ -87,7 +91,7 @@ def test_unknown_label_teaches_nothing():
     assert (trained["4.weight"] != initial["4.weight"]).any(axis=1).tolist() == [True, False]
 
 
-def test_wrong_shape_and_missing_gpu_have_clear_errors():
+def test_wrong_shape_and_missing_gpu_have_clear_errors(torch):
     specification = create_specification("WrongShapeModel")
     with pytest.raises(InvalidInputError, match=r"logits of shape \(40, 1\), not \(40, 2\)"):
         train_slices(load_model(specification), create_slices(specification))

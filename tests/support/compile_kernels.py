@@ -1,6 +1,7 @@
 """Fills Numba's cache, so that parallel test workers and their clusters do not all compile the same kernels."""
 
 import importlib
+import re
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
@@ -12,7 +13,9 @@ from expunge.models.registry import BUILT_IN_MODELS
 
 def list_kernel_modules() -> list[str]:
     package_directory = Path(expunge.__file__).parent
-    paths = [path for path in package_directory.rglob("*.py") if b"numba" in path.read_bytes()]
+    paths = [
+        path for path in package_directory.rglob("*.py") if re.search(rb"numba|@compile_kernel", path.read_bytes())
+    ]
     return [".".join(path.relative_to(package_directory.parent).with_suffix("").parts) for path in paths]
 
 

@@ -8,22 +8,27 @@ from expunge.models.base import Targets, pack_texts
 from expunge.models.transformer.kernels.optimizer import ADAPTER_STEP_FACTOR, SCRATCH_MATRIX_COUNT, update_adapter
 from tests.support.tiny_encoders import create_texts, create_transformer, write_tiny_encoder
 
-torch = pytest.importorskip("torch")
-torch.set_num_threads(1)
+
+@pytest.fixture
+def torch():
+    """An import during the collection would cost each worker 2 CPU-seconds."""
+    module = pytest.importorskip("torch")
+    module.set_num_threads(1)
+    return module
 
 
-def list_dense_modules(encoder):
+def list_dense_modules(torch, encoder):
     """Return the modules of each matrix, in the order of the adapters."""
     modules = [m for name, m in encoder.named_modules() if isinstance(m, torch.nn.Linear) and ".layer." in name]
     layers = [modules[start : start + 6] for start in range(0, len(modules), 6)]
     return [group for layer in layers for group in (layer[:3], *([module] for module in layer[3:]))]
 
 
-def compute_reference_logits(encoder, model, parameters, texts):
+def compute_reference_logits(torch, encoder, model, parameters, texts):
     """Return logits that are differentiable in the tensor `parameters`."""
     layout, batch = model._layout, model._create_batch(pack_texts(texts))
     *adapters, head = layout.split_parameters(parameters)
-    for modules, signs, adapter in zip(list_dense_modules(encoder), layout.signs, adapters, strict=True):
+    for modules, signs, adapter in zip(list_dense_modules(torch, encoder), layout.signs, adapters, strict=True):
         matrix = torch.tensor(signs)[:, None] * adapter.repeat(len(signs) // layout.rank, 1)
         for module, part in zip(modules, matrix.chunk(len(modules), 1), strict=True):
             module.register_forward_hook(lambda _, inputs, output, part=part: output + inputs[0] @ part)
@@ -40,7 +45,7 @@ def compute_relative_error(actual, expected):
     ("model_type", "dtype"),
     [("bert", "float32"), ("roberta", "bfloat16"), ("xlm-roberta", "float32"), ("distilbert", "float16")],
 )
-def test_logits_and_gradients_match_hugging_face(tmp_path, model_type, dtype):
+def test_logits_and_gradients_match_hugging_face(torch, tmp_path, model_type, dtype):
     encoder = write_tiny_encoder(tmp_path, model_type, dtype).base_model
     ensemble = EnsembleConfig(label_names=("spam", "scam"))
     model = create_transformer(tmp_path, ensemble=ensemble, step_token_count=4096, max_token_count=300)
@@ -51,7 +56,7 @@ def test_logits_and_gradients_match_hugging_face(tmp_path, model_type, dtype):
     state["parameters"][:] = generator.normal(0, 0.05, len(state["parameters"]))
     parameters = torch.tensor(state["parameters"], requires_grad=True)
 
-    expected_logits = compute_reference_logits(encoder, model, parameters, texts)
+    expected_logits = compute_reference_logits(torch, encoder, model, parameters, texts)
     labels, weights = torch.tensor(targets.labels).float(), torch.tensor(targets.record_weights)[:, None]
     torch.nn.functional.binary_cross_entropy_with_logits(
         expected_logits, labels, weights * (labels >= 0), reduction="sum"
