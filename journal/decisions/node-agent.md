@@ -81,7 +81,9 @@ The first changes landed together, and have no figures of their own.
 | `/metrics` gets a summary, which the leader reuses for up to 2 s | The leader sends a scrape the status without its 4,096 shards, which are nearly all of its 1.6 MB | By the sizes |
 | The hop, in a cluster of three nodes | It costs about 1 ms of an acknowledgment, and 3 ms until `retrained`: 35.2, 34.1, 38.2 ms against 33.7, 35.5, 35.8, and 70, 68, 77 ms against 64, 70, 72 | `journal/experiments/agent_hop.py`, alternately, idle machine. The ranges overlap. |
 
-The agent runs in clusters of every size, so that every test exercises it. Rounds use it only from 64 predictors, since there the hop would be a large part of a request's wait.
+The agent runs in clusters of every size, so that every test exercises it. Rounds use it only from 64 predictors, since below that the hop would be a large part of a request's wait.
+On a real cluster of three nodes with 22 predictors each, on a busy machine, a lone request without a token took 4.9 ms through the agents and 1.6 ms without them: its round waits up to 2 ms for
+others. With every agent paused, resumed and killed in turn, all 5,274 requests got a 200 and none a stale version. The slowest took 0.42 s, and an acknowledgment 0.96 s.
 
 ## Overload
 
