@@ -29,4 +29,6 @@ A slot that differs from the pin fails a job at once, and so is always free: it 
 
 ## Limits
 
+No GPU was available, so the adapter's CUDA path has never run. The cluster test uses a plug-in that records its device, and computes on the CPU.
+
 A worker lacks the key for an audit, so an ensemble that only workers can train cannot be audited. The error says so.
