@@ -57,3 +57,6 @@ The same file runs the main simulation with the policy in place of its operator.
 
 `tests/deploy/test_automatic_replacement.py` kills the leader of three real nodes under traffic, and starts a new name. No request fails, the seat moves, and the erasure is
 purged with no command. The old volume then returns, and last a disk is emptied. It shortens the timeout to 6 s, and the stores' 60 s before a substitution to 10 s.
+
+Two more cases ran once on real processes under the same traffic, with no failed request. A leader that came back with its name, a new address and an empty disk had its seat
+after 41 s, and the purge took 25 s. A drain of the leader was interrupted in each change of the quorum, and the node was killed when its copies began to move. The third command succeeded.

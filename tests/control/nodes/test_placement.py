@@ -11,7 +11,10 @@ from expunge.control import replicas
 from expunge.control.nodes.placement import Placement, place_restored_nodes
 from expunge.control.replicas import get_layout, rank_nodes
 from expunge.control.state.write_batch import WriteBatch
-from expunge.protocol import PlacedNode
+from expunge.protocol import PlacedNode, PollSweep
+from expunge.recovery.commit import create_recovery_commit
+from tests.support.control import ControlDriver
+from tests.support.recovery import collect_evidence, plan_restore
 
 
 def create_nodes(zones: str) -> list[NodeConfig]:
@@ -133,6 +136,14 @@ def test_a_new_leader_and_a_restore_use_the_stored_table_without_ranking(monkeyp
     assert list_owners(Placement(write_batch, stored).place_nodes(nodes, catalog), catalog) == expected_owners
     assert not write_batch.has_changes()
     assert list_owners(place_restored_nodes(stored, reversed(nodes), catalog), catalog) == expected_owners
+
+
+def test_a_join_changes_the_committed_table_and_a_restore_keeps_it() -> None:
+    driver = ControlDriver()
+    first_table = driver.stored["owner-table/0"]
+    driver.run_iteration(PollSweep(NodeConfig("new"), "new-disk"))
+    restored_state = create_recovery_commit(*plan_restore(collect_evidence(driver))).state
+    assert first_table != driver.stored["owner-table/0"] == restored_state["owner-table/0"]
 
 
 def test_each_ensemble_has_a_table_until_it_is_deleted() -> None:
