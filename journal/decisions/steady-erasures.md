@@ -47,4 +47,18 @@ a load of over 100. Every check passed. The trainers were starved (a retrain too
 |---|---|---|---|
 | 99.6% | 79; 183 s | 6.0; 14 s | 62 |
 
-An eighth of six slots is one rewrite at a time, so a cycle of the 32 shards took about 170 s. Under such a backlog the purge time is that cycle, and the rule only keeps it moving.
+An eighth of six slots is one rewrite at a time, so a cycle of the 32 shards took about 170 s. A second run, with 64 small shards, 12 slots and 40 skewed erasures a second at a load of 200, had a purge p99 of 48 s and half of the expected rewrites.
+
+**Two parts of the first design were wrong.** A backlog halved the rewrites' limit, to protect a long wave of single requests. And near the capacity a backlog comes and goes, and each return after 2 s stopped the
+rewrites for 15 s again. The limit now stays a quarter, and waves within 15 s count as one. Purge p99 in the model, with 128 shards and rewrites of 0.3 s:
+
+| Slots | First design | With the full limit | And with merged waves |
+|---|---|---|---|
+| 18 | 17 s | 17 s | 16 s |
+| 15 | 30 s | 21 s | 21 s |
+| 12 | 29 s | 24 s | 24 s |
+| 12, with Zipf-distributed shards | 28 s | 33 s | 20 s |
+| 24, with jobs of 0.4 s and rewrites of 1 s | 47 s | 47 s | 28 s |
+
+The cost is not measured: a wave of single requests that lasts over 20 s now shares the disks with rewrites, and ends one rewrite later. While the limit is saturated, a shard that is never idle gets a rewrite only
+if one ends together with its job, or else after 300 s.

@@ -49,6 +49,18 @@ def test_steady_lists_are_purged_in_seconds():
     assert max(*simulation.wave.purge_seconds, get_purge_age_seconds(simulation)) < 20
 
 
+def test_backlog_that_comes_and_goes_stops_the_rewrites_only_once():
+    generator = random.Random(0)
+    simulation = create_simulation(24, [create_list(time, 1000, generator) for time in range(8, 40, 4)])
+    simulation.run_until(25)
+    conditions, has_seen_wave = simulation.machine.dispatcher.conditions, False
+    while simulation.now < 35:
+        simulation.run_iteration()
+        has_seen_wave |= conditions.is_wave_running
+        assert conditions.are_rewrites_periodic
+    assert has_seen_wave
+
+
 def test_last_steady_erasures_do_not_wait_for_their_phase():
     requests = [Request(index / 60, [(index % SHARD_COUNT, 0)]) for index in range(8 * 60)]
     simulation = create_simulation(24, requests, erasures_per_day=0)

@@ -18,8 +18,9 @@ from expunge.control.state.entities import Erasure, Shard
 
 @dataclass(slots=True)
 class _Period:
-    """The latest events that have followed each other within twice BURST_GAP_SECONDS."""
+    """The latest events that have followed each other within `max_gap_seconds`."""
 
+    max_gap_seconds: float
     first_time: float = -math.inf
     last_time: float = -math.inf
 
@@ -30,7 +31,7 @@ class _Period:
         return self._is_open(now) and self.last_time >= self.first_time + seconds
 
     def _is_open(self, now: float) -> bool:
-        return now <= self.last_time + 2 * scheduler.BURST_GAP_SECONDS
+        return now <= self.last_time + self.max_gap_seconds
 
 
 class ErasureLoad:
@@ -38,7 +39,9 @@ class ErasureLoad:
         self._conditions = conditions
         self._erasures = erasures
         self._trainers = trainers
-        self._arrivals, self._wave_period = _Period(), _Period()
+        self._arrivals = _Period(2 * scheduler.BURST_GAP_SECONDS)
+        # Near the capacity a backlog comes and goes. If each were a new wave, it would keep stopping the rewrites.
+        self._wave_period = _Period(scheduler.MAX_YIELD_SECONDS)
         # The last erasure that belongs to a wave, and the promoted shards that have yet to apply such an erasure.
         self._wave_sequence = 0
         self.wave_shards: set[Shard] = set()

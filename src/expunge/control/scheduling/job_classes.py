@@ -34,7 +34,7 @@ class ClusterConditions:
     now: float = 0
     # Unix time less `now`.
     clock_offset_seconds: float = 0
-    # `erasure_load.py` defines these four. A long wave has lasted for MAX_YIELD_SECONDS.
+    # `erasure_load.py` defines these four. A long wave has lasted, or recurred, for MAX_YIELD_SECONDS.
     is_wave_running: bool = False
     is_wave_long: bool = False
     are_erasures_steady: bool = False
@@ -275,9 +275,8 @@ def _limit_to_slot_share(share: float) -> Callable[[ClusterConditions, int, int]
 
 def _limit_wave_rewrites(conditions: ClusterConditions, slot_count: int, running_count: int) -> float:
     """The disks limit them. More at once would each hold a shard longer, and delay its new records."""
-    if not conditions.are_erasures_steady or not conditions.is_wave_running:
-        return math.ceil(2 * WAVE_REWRITE.weight * slot_count) - running_count
-    return math.ceil(WAVE_REWRITE.weight * slot_count) - running_count if conditions.is_wave_long else 0
+    is_paused = conditions.are_erasures_steady and not conditions.are_rewrites_periodic
+    return 0 if is_paused else math.ceil(slot_count / 4) - running_count
 
 
 def _limit_retrains(conditions: ClusterConditions, slot_count: int, running_count: int) -> float:
@@ -314,7 +313,7 @@ _create_retrain_class = partial(JobClass, get_priority=scheduler.get_job_priorit
 _create_background_class = partial(JobClass, yields_to_wave=True)
 
 REWRITE = JobClass("rewrite", "rewrite", 0, 1 / 4, 0, False, _get_promoted_rewrite_time)
-WAVE_REWRITE: JobClass = JobClass(
+WAVE_REWRITE = JobClass(
     "wave rewrite", "rewrite", 1, 1 / 8, _YIELD, False, _get_wave_rewrite_time, _limit_wave_rewrites
 )
 UNPROMOTED_REWRITE = JobClass(
