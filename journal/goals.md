@@ -4,8 +4,6 @@ The main job is to erase users from a live classifier while it keeps answering. 
 acknowledged and `retrained`, under load, for the worst of three shapes: new, adjacent and uniform accounts. "Released" is 0.7.0 (251309f7), unless it names another release.
 The earlier goals are in the entries for [0.2.0](decisions/goals-0.2.0.md) and [0.3.0](decisions/goals-0.3.0.md).
 
-No speed work merges while a known bug loses data or gives a wrong answer, so most speed targets have no figure for this release yet.
-
 ## Correctness and structure
 
 | Measure | Released | Target | Now |
@@ -29,9 +27,9 @@ Two measurements have no target yet, and are too slow for a wave of 5 s. `erase 
 | **Wave recovery, large** | Not run. 500,000 accounts took 14.8 s on `wide` | **5 s** | Not measured |
 | The same with the leader's machine killed a second into it; with a zone cut off | 8.5 s; 8 s at production (0.3.0) | 9 s; 9 s | Not measured |
 | Production (its kernels and fixed steps need 1.5 to 1.9 s); with one link at 20 Mbit/s | 4.7-5.2 s; 16-26 s (0.3.0) | 2.5 s; 8 s | Not measured |
-| Wide | 8.4 s | 4 s | Not measured |
+| Wide | 8.4 s | 4 s | **Missed:** 5.4 s (4.2 new, 4.5 adjacent), in one run with every check passing. An earlier run on noisier hosts took 10.8 s and was abandoned ([entry](decisions/wide-runs.md)) |
 | Medium | 1.85-1.95 s | 0.9 s, and a third of Vowpal Wabbit's offline retrain | **Missed, and slower than released:** 1.58-1.91 s against 1.32-1.68 s in alternate runs ([entry](decisions/wave-after-the-fixes.md)). No speed work yet. |
-| One erasure acknowledged, p50, at wide and large: quiet; in a wave | 1.5-1.8 s; 1.7-2.2 s (wide) | 0.15 s; 0.5 s | Not measured |
+| One erasure acknowledged, p50, at wide and large: quiet; in a wave | 1.5-1.8 s; 1.7-2.2 s (wide) | 0.15 s; 0.5 s | **Missed:** 0.24-0.52 s; 0.90-1.38 s at wide |
 | Fleet: acknowledgment p50; wave; the leader's CPU | 20 s, and an election; 21 s at 160 nodes; saturated | 0.3 s; 3 s; half a core | **Missed:** 0.86 s; 4.3 s; 0.97 cores, with no election. One run each. Earlier waves that followed the steady phase took 6.8-9.6 s ([entry](decisions/node-agent.md)) |
 | Fleet: 5,000,000 accounts | 59 s at 160 nodes, and an election | 15 s, with none | **Missed:** 17.4 s, with none, in one run |
 | Fleet: wait of a request without a version token | 104 ms | 15 ms | Met: 12.2 ms, in one run |
@@ -59,6 +57,6 @@ Two measurements have no target yet, and are too slow for a wave of 5 s. `erase 
 |---|---|---|---|
 | Time without predictions in an upgrade | 12 s | None, from this release on | Not measured |
 | Human steps after a machine is replaced, once a policy is set | 1 to 4 | None | Met: none for a new name, a new address or an empty disk, on three real nodes ([automatic replacement](decisions/automatic-replacement.md)) |
-| Restarts to rotate a certificate; a token, for each node | 1; 3 | None | Not measured |
+| Restarts to rotate a certificate; a token, for each node | 1; 3 | None | Met for certificates: none ([entry](decisions/certificate-reload.md)). **Missed** for tokens: still 3 |
 | Copies moved by adding a node, over the minimum | 34 at 200 nodes | 1.5 | Met: 1.00 with three zones or none, and at most 1.10 with four; a removal at most 1.41 ([the stored placement](decisions/stored-placement.md)) |
 | The SDK's median, with a local predictor and others 150 ms away | 153 ms | 3 ms | Met: 0.46 to 0.61 ms in three runs ([entry](decisions/near-predictors.md)) |

@@ -55,3 +55,20 @@ The timeout of TCP's own connection stays at 3 s, so a dead machine or a partiti
 
 **The question, written before it:** with the two blocked purges fixed, several retrains in each slot, and predictors that confirm a version before they have loaded it, does `wide` now finish with
 every check, and which stage is the longest? Machines that their hosts starve are the cause of all five findings, and one machine does not have them.
+
+69aec101, on other machines than the first run, for 33 core-hours. **It passed every check**: no prediction failed or took over 0.44 s, recall stayed above 99.5%, the scores equalled independent training, and all 1,024 audits matched.
+The hosts were also quieter, with no node that stayed slow, so the gain over the first run is not that of the changes alone. It is one run, and was not alternated with 0.7.0.
+
+| | New | Adjacent | Uniform |
+|---|---|---|---|
+| **Recovery**, s | 4.2 | 4.5 | **5.4** |
+| Purged, s | 6.9 | 34 | 38 |
+| One erasure acknowledged, p50, s: before the wave; in it | 0.51; 0.90 | 0.24; 0.96 | 0.52; 1.38 |
+| Mean ms of the wave: ledger; enforcement; commit; load; leases; report | 225; 2,342; 138; 985; 274; 160 | 77; 3,405; 122; 295; 171; 230 | 169; 3,592; 113; 309; 226; 734 |
+| The same: slot; job; publication; serving | 791; 460; 1,091; 1,221 | 508; 1,603; 1,293; 450 | 1,810; 376; 1,406; 490 |
+
+The import was durable after 71 s, and trained after 93 s. A wave took 1.05 to 1.07 jobs a shard.
+
+**Roofline.** A uniform wave is 1,024 jobs of about 0.12 CPU-seconds. Of the 138 cores, about 65 are free of predictions, stores and tunnels, which gives 1.9 s. The fixed steps before and after the jobs add 0.5 s.
+So 2.4 s is the bound and the target of 4 s is within reach. The jobs end after 3.6 s. The remaining 1.8 s are the last sum, the leases and the report, and the report alone took 0.7 s, probably because the purge's writes had begun to share the quorum's disks.
+An individual acknowledgment has no single cause any more: in the ordinary day, 16 ms for the ledger, 17 for the commit, 87 to load, 136 for the slowest lease and 38 for the report, over two samples.
