@@ -37,7 +37,8 @@ def measure_model(system: str, split: Split, seed: int, arguments: argparse.Name
         model, aggregation = ModelConfig("subword", version=2), "count_weighted"
     else:
         options = arguments.options | {"base": str(arguments.base_directory)}
-        model, aggregation = ModelConfig("transformer", options=options, device=arguments.device), "mean_weights"
+        resources = {"device": arguments.device, "thread_count": arguments.thread_count}
+        model, aggregation = ModelConfig("transformer", options, **resources), "mean_weights"
     config = EnsembleConfig(arguments.shard_count, seed, aggregation=aggregation)
     specification = TrainingSpecification(config, model)
     voters = train_records(validate_records(split.training, config), specification)
@@ -55,8 +56,8 @@ def measure_peer(system: str, split: Split, seed: int, arguments: argparse.Names
     torch.set_num_threads(1)
     texts, labels = split.training["text"].to_pylist(), split.training["label"].to_numpy()
     shard_count, results = arguments.shard_count if system == "peft" else 1, []
-    for learning_rate in LEARNING_RATES[system]:
-        recipe = Recipe(learning_rate, arguments.epoch_count, lora_rank=16 if system == "peft" else 0)
+    for learning_rate in arguments.learning_rates or LEARNING_RATES[system]:
+        recipe = Recipe(learning_rate, arguments.epoch_count, 16 if system == "peft" else 0, groups_by_length=True)
         initial_model, sums = Classifier(arguments.base_directory, recipe, seed).to(arguments.device), {}
         for shard_index in range(shard_count):
             model = copy.deepcopy(initial_model)
@@ -94,6 +95,8 @@ def run_benchmark() -> None:
     parser.add_argument("--systems", nargs="+", choices=SYSTEMS, default=SYSTEMS)
     parser.add_argument("--options", type=json.loads, default={}, help="[model.options] of transformer, in JSON")
     parser.add_argument("--epoch-count", type=int, default=2, help="of the peers")
+    parser.add_argument("--learning-rates", type=float, nargs="+", help="that the peers try")
+    parser.add_argument("--thread-count", type=int, default=1, help="of transformer")
     parser.add_argument("--shard-count", type=int, default=16)
     parser.add_argument("--device", choices=("cpu", "cuda"), default="cpu", help="where all but subword train")
     parser.add_argument("--process-count", type=int, help="by default, one for each CPU")

@@ -133,6 +133,8 @@ before the split into subpackages.
 - [A plug-in trains in its own process](decisions/plug-in-processes.md)
 - [An ensemble is pinned to what its plug-in has loaded](decisions/plug-in-pins.md)
 - [Where a pretrained base is stored](decisions/pretrained-bases.md)
+- [The transformer's arithmetic](decisions/transformer-arithmetic.md)
+- [The transformer's training recipe, and how its shards combine](decisions/transformer-accuracy.md)
 - [The PyTorch adapter](decisions/pytorch-adapter.md)
 - [Slots with a device and threads](decisions/slot-resources.md)
 

@@ -84,7 +84,7 @@ def test_mean_of_shards_learns_the_label(base_directory):
 def test_features_beside_text_are_learned_at_any_scale(base_directory):
     ensemble = EnsembleConfig(label_names=("spam",), extra_feature_count=1)
     model = create_transformer(base_directory, ensemble=ensemble, step_token_count=64)
-    labels = np.arange(400, dtype=np.int8)[:, np.newaxis] % 2
+    labels = (np.arange(400) % 2).astype(np.int8)[:, np.newaxis]
     features = np.where(labels, 3e38, 2).astype(np.float32)
     inputs, state = TextsWithFeatures(pack_texts(["hello"] * 400), features, np.ones(400, bool)), model.create_state()
     model.train_slice(state, inputs, Targets(labels, np.ones(400, np.float32)))

@@ -10,7 +10,6 @@ from expunge.errors import InvalidInputError
 from expunge.models.base import State
 from expunge.models.transformer.adapters import AdapterLayout
 from expunge.models.transformer.batches import Batch
-from expunge.models.transformer.cuda_step import CudaStep
 from expunge.models.transformer.pretrained import PretrainedEncoder
 
 # The first GPUs with bfloat16.
@@ -37,6 +36,9 @@ def describe_gpu() -> str:
 class CudaTrainer:
     def __init__(self, encoder: PretrainedEncoder, layout: AdapterLayout, token_count: int) -> None:
         _require_gpu()
+        # Only PyTorch's CUDA build comes with Triton.
+        from expunge.models.transformer.cuda_step import CudaStep
+
         self._lock, self._stream, self._graph = threading.Lock(), torch.cuda.Stream(), torch.cuda.CUDAGraph()
         with _CAPTURE_LOCK, torch.cuda.stream(self._stream):
             self._step = CudaStep(encoder, layout, token_count, torch.device("cuda"))
