@@ -2,7 +2,8 @@
 
 CI must take under 15 minutes on 32 cores. After ensembles, workers, revisions and the new restore, the tests alone took 20.
 
-This entry has two parts: the work towards that limit and, [below](#under-10-minutes), that for 0.8.0.
+This entry has three parts: the work towards that limit, the work towards [10 minutes](#under-10-minutes), and what
+[the new models](#after-the-models-of-080) then required.
 
 ## Runs
 
@@ -124,3 +125,52 @@ was wrong; where the other minutes go is not traced. The margin to 10 minutes is
 
 The simulation's planted bug `no_lease_check` is now first detected as a missed deadline (P6), because its seeds draw other schedules. The test accepts that, and a second one still
 requires that a seed reports P2.
+
+## After the models of 0.8.0
+
+PyTorch, the transformer, labels, the agent and 300 tests raised a run from about 215 to 285 CPU minutes, the latter on a busy machine. Ten minutes on 32 cores,
+less one before the first test, are 288. The aim was to remove 60. **The changes below remove an estimated 35**, by multiplying single measurements; no whole run has
+isolated them.
+
+### What each change gained
+
+On a shared machine the same work varies by 40% in CPU time from one minute to the next. So the old and the new code ran at the same time on the same cores.
+
+| Change | Measured on | Before (CPU-seconds) | After |
+|---|---|---|---|
+| A process loads only the kernels of its model | The fork server's imports, for `logistic` twice and `subword` once | 1.54, 1.38, 1.41 | 1.28, 1.15, 1.19 |
+| No collection before the fork server freezes its objects | The same runs | 0.17, 0.15, 0.18 | 0 |
+| The supervisor does not import the SDK for one constant, and commands collect garbage less often | The supervisor, until the cluster serves | 0.95, 0.82, 0.95 | 0.58, 0.58, 0.67 |
+| Those three, and two modules that each role imported after its fork | Three nodes with SQLite, until they serve | 5.9, 5.8, 5.7 | 4.6, 4.3, 4.5 |
+| The kernels and the collection threshold | `expunge restore`, up to its first refusal | 2.6, 2.4, 2.4 | 2.0, 1.8, 1.9 |
+| The kernels | The imports of a plug-in's process, once | 1.8 | 1.4 |
+| No PyTorch and no garbage collection while pytest collects | One of the 32 workers | 12.6, 13.9 | 7.4, 7.6 |
+| One collection beforehand caches the rewritten test modules | One worker in a fresh clone, once | 13.3 | 6.8 |
+
+Each node of each upgrade test compiled the kernels of its released build, 23 times in all. That of 0.3.0 took 43 CPU-seconds, and that of 0.7.0 over 60. Each
+release is now compiled once for the run.
+
+The kernels (27 s) now compile while PyTorch and the servers are installed (14 s).
+
+The cost: a cluster whose promoted ensemble has another built-in model than its configuration loads that model's kernels in each process, about 0.2 s, and
+no longer once for each node.
+
+### What was rejected
+
+| Idea | Result |
+|---|---|
+| An interpreter built with profile-guided optimization | Debian's seemed 21% faster in the simulation, on another core. On the same core it was 4%, and conda-forge's 5%. Debian 12's also lacks `tarfile`'s filters. |
+| Huge pages for `malloc` | 28% fewer page faults in the fork server, and no less CPU time. The simulation gained 3%. |
+| A collection threshold of 200,000 or 2,000,000 in the simulation | 0.5% and 4%. |
+| Caching in the simulation's checks | The profile is still flat. The largest check, the recovery of a snapshot after each acknowledgment, takes 14%, and its input rarely repeats. |
+| Sharing more clusters | The costly module fixtures already have a group, and the tests with a cluster of their own are nearly all fault tests. |
+| Polling every 100 ms in `wait_until` | Polling the status every 20 ms costs about 0.13 cores. But many fault tests inject their fault when a condition holds, and would inject it later. |
+| Skipping parts of Numba's cache load | It imports the compiler's registries (18% of the fork server's profile), and parses each kernel's bitcode and lists its symbols (13%). Both are private code, and a missing symbol aborts the process. |
+
+### What remains
+
+- The simulations take about 40 CPU minutes on a busy machine, 0.55 s for each seed.
+- An idle cluster of three nodes uses 0.2 cores with SQLite and 0.35 with etcd. The leader has 0.09 of that, with its 50 iterations a second, and
+  etcd 0.08. Longer intervals while idle would save about 8 minutes, and delay the first operation. That was not tried.
+- Importing aiohttp reads the system's certificates twice, about 0.06 s in each command that calls a cluster.
+- The supervisor imports NumPy only because `MemberRecord` shares a module with the placement, about 0.08 s.

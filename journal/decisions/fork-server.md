@@ -31,6 +31,9 @@ that cost 2 CPU-seconds for each start, and the cost grew with the number of clu
 - A frozen server at first blocked every restart of its node, silently. A timeout cannot tell it from one that compiles kernels, so
   the supervisor sends it SIGCONT while it waits for a start.
 - The server imports with the garbage collector off, which cut its start from 1.9 to 1.4 CPU-seconds on a busy machine.
+- It loads only the kernels of the configured model, and freezes its objects without a collection
+  ([measurements](ci-duration.md#after-the-models-of-080)). If the cache lacked a kernel, it also compiles those of the other built-in
+  models, so that a predictor that loads an ensemble of another model later reads them from the cache.
 - A role writes each port that it listens on to that socket. etcd reports nothing before it has a quorum, so it keeps the table check.
 
 ## What the children share
