@@ -215,6 +215,7 @@ before the split into subpackages.
 - [A third copy that is still being written makes the health `degraded`](bugs/status-copy-in-flight-degrades.md)
 - [A predictor that lags waits for etcd while the leader's node is frozen](bugs/serving-lagging-predictor-waits.md)
 - [On a slow link, a replaced node's trainers delay its readiness](bugs/store-trainers-delay-catch-up.md)
+- [Too many single erasures are delayed, and get no 429](bugs/erasure-overload-gets-no-429.md)
 
 ## Stated limits
 

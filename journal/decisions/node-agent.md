@@ -99,6 +99,7 @@ others. With every agent paused, resumed and killed in turn, all 5,274 requests 
 A join changes the placement, which was half of the leader's profile while the nodes joined, and one iteration applied all waiting joins. It now applies four. Each submission
 also had its own lookup in the ledger, and a new leader got thousands at once. That this caused the later elections is inferred from the fix, without a profile. Beyond 16 open
 lookups, submissions now share one. No request was refused, because the queue stayed far below its limit of 500,000.
+A limit on the delay of the admission [did not help](../bugs/erasure-overload-gets-no-429.md).
 
 ## What failed
 
