@@ -28,13 +28,13 @@ Two measurements have no target yet, and are too slow for a wave of 5 s. `erase 
 | The same with the leader's machine killed a second into it; with a zone cut off | 8.5 s; 8 s at production (0.3.0) | 9 s; 9 s | Not measured |
 | Production (its kernels and fixed steps need 1.5 to 1.9 s); with one link at 20 Mbit/s | 4.7-5.2 s; 16-26 s (0.3.0) | 2.5 s; 8 s | Not measured |
 | Wide | 8.4 s | 4 s | **Missed:** 5.4 s (4.2 new, 4.5 adjacent), in one run with every check passing. An earlier run on noisier hosts took 10.8 s and was abandoned ([entry](decisions/wide-runs.md)) |
-| Medium | 1.85-1.95 s | 0.9 s, and a third of Vowpal Wabbit's offline retrain | **Missed, and slower than released:** 1.58-1.91 s against 1.32-1.68 s in alternate runs ([entry](decisions/wave-after-the-fixes.md)). No speed work yet. |
+| Medium | 1.85-1.95 s | 0.9 s, and a third of Vowpal Wabbit's offline retrain | **Missed:** 1.65-1.76 s against 2.00-2.33 s in alternate runs with the default model; the host delayed two of the old runs ([entry](decisions/job-roofline.md#result)). Its purge is not faster: 41-47 s against 33-53 s. Vowpal Wabbit was not run. |
 | One erasure acknowledged, p50, at wide and large: quiet; in a wave | 1.5-1.8 s; 1.7-2.2 s (wide) | 0.15 s; 0.5 s | **Missed:** 0.24-0.52 s; 0.90-1.38 s at wide |
 | Fleet: acknowledgment p50; wave; the leader's CPU | 20 s, and an election; 21 s at 160 nodes; saturated | 0.3 s; 3 s; half a core | **Missed:** 0.86 s; 4.3 s; 0.97 cores, with no election. One run each. Earlier waves that followed the steady phase took 6.8-9.6 s ([entry](decisions/node-agent.md)) |
 | Fleet: 5,000,000 accounts | 59 s at 160 nodes, and an election | 15 s, with none | **Missed:** 17.4 s, with none, in one run |
 | Fleet: wait of a request without a version token | 104 ms | 15 ms | Met: 12.2 ms, in one run |
 | Medium at 100 erasures a second for 15 minutes: purge p99; mean share voting | Up to 311 s; 94% (32 shards, 6 slots) | 30 s; 97% | Not measured |
-| Bytes written to purge 49 users from a production shard, all copies | 100 MB | 20 MB | **Nearly met for a first purge, missed for a series:** 23 MB at the device (18 in the files) against 101, and a mean of 40 over 12 purges in a row. One store on ext4, times three ([entry](decisions/purge-cost.md)). |
+| Bytes written to purge 49 users from a production shard, all copies | 100 MB | 20 MB | **Nearly met for a first purge, missed for a series:** 23 MB at the device (18 in the files) against 101, and a mean of 40 over 12 purges in a row. One store on ext4, times three, with a threshold of 0.4 that is now a third ([entry](decisions/purge-cost.md)). |
 | Import until trained, production | 380 s (0.3.0) | 190 s | Not measured |
 | Records a second on one gateway core, in Arrow bodies of 100 | 3,800 | 40,000 | Met in one run each, on a busy machine: 43,000 with 21 connections to a gateway, 66,000 with 64, and 10,500 with one ([entry](decisions/small-ingests.md)) |
 

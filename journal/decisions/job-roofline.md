@@ -70,6 +70,30 @@ of the wave, to find its own. A run now keeps the shard indexes that it has read
 A job gave up the compute lock at each wait, and got it back in no particular order. With full shards in a pipeline, each of its three last waits could then last a whole later job. The lock now goes to
 the earliest attempt, and its holder yields between slices. This follows from reading the code, and was not timed by itself.
 
+## Result
+
+`benchmarks/wave_recovery.py --profile medium --model subword --shapes adjacent uniform --no-verify-each-wave`, alternately on an otherwise idle virtual machine with 32 AMD EPYC cores. No run broke a
+promise. The new version also has the changes of the scheduler and of the acknowledgment, so the gain is not the job's alone.
+
+| | 0.7.0 (251309f7) | f9a1de93 |
+|---|---|---|
+| **Recovery, the worse shape** | 2.33, 2.23, 2.00 s | **1.72, 1.76, 1.65 s** |
+| Recovery, uniform | 1.93, 2.02, 1.70 s | 1.72, 1.54, 1.65 s |
+| Purge, adjacent; uniform | 53, 41, 33; 34, 43, 37 s | 42, 47, 47; 44, 41, 44 s |
+| Seconds that the CPUs waited for the host, in the whole run | 128, 53, 3 | 3, 11, 3 |
+
+Only the third pair is free of the host's delays. **The target of 0.9 s is missed.** Vowpal Wabbit did not run beside it.
+
+`experiments/wave_cpu.py --shards 12` ran on both versions at once, on the same four busy cores. For a shard, in four waves:
+
+| CPU ms | 0.7.0 | After |
+|---|---|---|
+| Trainer | 161, 168, 146, 135 | 142, 155, 159, 120 |
+| Store | 42, 67, 40, 36 | 29, 66, 29, 26 |
+
+That is 5% in the trainer, much less than the kernel's gain alone would give, and I have not explained the difference. Run one after the other under a changing load, they took 236 to 262 and 167 to 173 ms.
+The job is still at more than twice its roofline. The interpreter takes 30 ms of it, with caches that each slice has emptied. The next step is one native call for a run of segments.
+
 ## What remains
 
 Beside a kernel of 86 ms on the busy machine, a profile had: reading and verifying 14, the checkpoints 25, tombstones 15, and the merge of the last slice's new records 8. A job that retrains only

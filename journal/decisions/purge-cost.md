@@ -47,13 +47,14 @@ overwritten, so no redo log is needed. When the sweep deletes the old object, it
 | 32 KiB; 1/3 | 37 | 57 | 113 |
 | 16 KiB; 1/3 | 27 | 46 | 220 |
 | 8 KiB; 1/3 | 21 | 39 | 381 |
-| One page; 1/3 | 18 | 36 | 560 |
-| **One page; 0.4** | 18 | 34 | 707 |
+| **One page; 1/3** | 18 | 36 | 560 |
+| One page; 0.4 | 18 | 34 | 707 |
 | One page; 0.5 | 18 | 34 | 846 |
 
 ## Result
 
 The store's own code on a journaled ext4 with `discard`, on a loop device. The figures are that device's, so they include the journal; megabytes are times three.
+The largest share was then 0.4.
 
 | Users in each purge | Whole segments, MB | Overlays: first; mean of a series | Writes, discards and flushes of a copy: whole; overlays |
 |---|---|---|---|
@@ -67,6 +68,10 @@ which change throughout. A volume that is mounted with `discard` and counts disc
 
 The CPU time did not fall. A store needs the same for 49 users (101 against 98 ms a copy), and up to twice as much in a long series. The trainer still decodes and encodes each segment, for about
 300 ms a shard, of which Arrow's Parquet writer takes 90. Only a writer of our own would avoid that.
+
+**On a fast disk the purge is not shorter.** The medium wave erases 390 users of each shard, and its disk has no cap. With a share of 0.4 its purge took 41 to 47 s, against 33 to 53 s in 0.7.0, and 44 to 47
+against 33 to 37 in the one pair that the host did not disturb ([the runs](job-roofline.md#result)). It was [already slower](wave-after-the-fixes.md) before the overlays, so their part is not known. But there they save only
+40% of the bytes, for more holes and syncs. I therefore lowered the share to a third, so that more such segments are written whole. The medium wave was not run again, and no run has had capped disks.
 
 `tests/services/store/test_overlays.py` crashes a store before each file operation. `experiments/overlay_power_loss.py` cut the power of an ext4 100 times during 754 purges: no confirmed
 version was lost, and no purged record returned. A second run, on the final code, had 1,029 purges and the same result.

@@ -35,7 +35,7 @@ from expunge.storage.objects.protocol import ObjectPatch
 # A hole of whole pages writes no data.
 _PAGE_BYTES = 4096
 # Each purge writes the earlier literals again. Beyond this share, a whole file makes the later purges cheaper.
-MAX_LITERAL_SHARE = 0.4
+MAX_LITERAL_SHARE = 1 / 3
 # FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE
 _PUNCH_HOLE_MODE = 3
 _libc = ctypes.CDLL(None)
