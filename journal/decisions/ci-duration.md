@@ -129,8 +129,8 @@ requires that a seed reports P2.
 ## After the models of 0.8.0
 
 PyTorch, the transformer, labels, the agent and 300 tests raised a run from about 215 to 285 CPU minutes, the latter on a busy machine. Ten minutes on 32 cores,
-less one before the first test, are 288. The aim was to remove 60. **The changes below remove an estimated 35**, by multiplying single measurements; no whole run has
-isolated them.
+less one before the first test, are 288. The aim was to remove 60. **The changes below remove an estimated 30**: 18 in starts, 6 in pytest's collection and 6 in the upgrade
+tests. Those are single measurements multiplied by rough counts; no whole run has isolated them.
 
 ### What each change gained
 
@@ -141,13 +141,13 @@ On a shared machine the same work varies by 40% in CPU time from one minute to t
 | A process loads only the kernels of its model | The fork server's imports, for `logistic` twice and `subword` once | 1.54, 1.38, 1.41 | 1.28, 1.15, 1.19 |
 | No collection before the fork server freezes its objects | The same runs | 0.17, 0.15, 0.18 | 0 |
 | The supervisor does not import the SDK for one constant, and commands collect garbage less often | The supervisor, until the cluster serves | 0.95, 0.82, 0.95 | 0.58, 0.58, 0.67 |
-| Those three, and two modules that each role imported after its fork | Three nodes with SQLite, until they serve | 5.9, 5.8, 5.7 | 4.6, 4.3, 4.5 |
+| Those three, and two modules that roles imported after their fork (one, internal to `cryptography`, is no longer preloaded) | Three nodes with SQLite, until they serve | 5.9, 5.8, 5.7 | 4.6, 4.3, 4.5 |
 | The kernels and the collection threshold | `expunge restore`, up to its first refusal | 2.6, 2.4, 2.4 | 2.0, 1.8, 1.9 |
 | The kernels | The imports of a plug-in's process, once | 1.8 | 1.4 |
 | No PyTorch and no garbage collection while pytest collects | One of the 32 workers | 12.6, 13.9 | 7.4, 7.6 |
 | One collection beforehand caches the rewritten test modules | One worker in a fresh clone, once | 13.3 | 6.8 |
 
-Each node of each upgrade test compiled the kernels of its released build, 23 times in all. That of 0.3.0 took 43 CPU-seconds, and that of 0.7.0 over 60. Each
+Each node of each upgrade test compiled the kernels of its released build, 23 times in all, for 9 CPU minutes in a sampled run. One compilation of 0.3.0 took 43 CPU-seconds, and one of 0.7.0 over 60. Each
 release is now compiled once for the run.
 
 The kernels (27 s) now compile while PyTorch and the servers are installed (14 s).
@@ -170,6 +170,8 @@ no longer once for each node.
 ### What remains
 
 - The simulations take about 40 CPU minutes on a busy machine, 0.55 s for each seed.
+- In the first 139 CPU minutes of a sampled run before these changes, which has the longest tests, pytest's workers had 31%, fork servers 11%, controllers 9%,
+  supervisors 9%, the released builds' compilation 7% and etcd 5%.
 - An idle cluster of three nodes uses 0.2 cores with SQLite and 0.35 with etcd. The leader has 0.09 of that, with its 50 iterations a second, and
   etcd 0.08. Longer intervals while idle would save about 8 minutes, and delay the first operation. That was not tried.
 - Importing aiohttp reads the system's certificates twice, about 0.06 s in each command that calls a cluster.

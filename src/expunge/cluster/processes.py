@@ -31,8 +31,7 @@ def create_launcher(deployment: Deployment) -> Launcher:
     """Return a launcher that preloads the modules and the kernels that the processes of `deployment` need."""
     roles, config = {settings.role for settings in deployment.list_processes()} - {"etcd"}, deployment.config
     module_names = ["expunge.cluster.role_process", *(f"expunge.services.{role}.server" for role in sorted(roles))]
-    # Libraries import these at their first use, which each process would repeat.
-    module_names += ["encodings.idna", "cryptography.hazmat.backends.openssl.backend"]
+    module_names.append("encodings.idna")  # Each process would import it for its first socket.
     if "controller" in roles and config.cluster.metadata == "etcd":
         module_names.append("expunge.storage.metadata.etcd_metadata")
     needs_kernels = not roles.isdisjoint({"gateway", "predictor", "trainer"})
