@@ -194,6 +194,7 @@ before the split into subpackages.
 - [Synthetic data](decisions/synthetic-data.md)
 - [The checks of 0.6.0, and what its fixes cost](decisions/release-checks.md)
 - [The independent test of replacements](decisions/identity-test.md)
+- [The independent check of agents, overlays, labels and neural models](decisions/scale-and-models-check.md)
 
 ## Measurements of earlier versions
 

@@ -2,7 +2,37 @@
 
 A wrong fault test must be replaced by one as strict. A model that wrote none of these changes compared them with their originals.
 
-## Release 0.8.0
+## Release 0.8.0, from 8225ec9d to e6247fbc
+
+The review read each hunk that changes or removes a line in `faults/` and `tests/`, except in `tests/{models,cli,data,benchmarks,fuzzing}/` and most of `tests/files/`. It ran no test against its earlier version.
+
+### Weaker, because a deliberate change contradicts the old assertion
+
+| Test | What it no longer shows | Why that is accepted |
+|---|---|---|
+| The simulation's check of I6 | A predictor with a grant has *applied* the enforced version. | It may now have promised that version. The check reads the promise from the product's `Lease`, so it trusts that. The check of what a predictor can answer is unchanged, and the planted bug `promise_ignored` covers the difference. |
+| `test_job_waits_for_an_owner_only_for_a_bounded_time` | A job waits at most 10 s for an owner of its shard. | The product's bound is now 15 s, and the test uses that constant. |
+| `test_slow_node_is_named_and_runs_one_job_at_a_time_until_it_recovers` | A slow node is named, and recovers, during a wave. | It now runs on an import. A slow node gets no job of a wave, which a new test requires. |
+| `test_wave_gives_a_trainer_several_jobs_at_once_only_if_they_are_tiny` | A trainer holds one short job. | It holds three. A new test requires that none is idle before the last round. |
+| `test_invalid_prediction_input_is_refused` | The SDK refuses texts beside features. | That is now a valid request. |
+| `alert_cases.yml` | A certificate with 31 days left raises no alert. | The alert follows the health, which decides that. |
+
+### As strict, or stricter
+
+| Tests | Note |
+|---|---|
+| The planted bugs `tombstones_selected_by_another_layout` and `grantor_initializes_from_deposed_leader` | The first detecting seed may name a consequence. A new case requires P2 or P6 of a later seed. |
+| `faults/disk_search.py`, `test_group_writes.py` | They assemble an overlay without the product's code. Each base is still searched as a file: whole before it is trimmed, and as raw bytes after. |
+| `test_reducer.py`, `test_sum_compression.py`, `fake_serving.py`, `test_grantor.py`, `test_starts.py` and the tests of the predictor | New interfaces, with the same faults and assertions. One expected failure must now pass, and wrong pieces and an unreadable claim are new cases. |
+| The simulation of replacements | The old seeds keep their scenarios. Paused originals and four planted bugs are added. |
+| The balance of owners | The tests moved to `test_placement.py`. First owners must be within 1 of the mean, where 4 was allowed. |
+| `test_zones.py` | The expected owners still come from the product, now from the table's history. The three zones are asserted independently. |
+| `test_job_locality.py`, `ControlDriver.list_jobs` | A trainer computes its pipelined jobs in turn. The bounds of a wave are unchanged. |
+| The tests of ports, the supervisor, upgrades and the OpenAPI document | The agent's process and port, a shared released build, and 404 for the new route of a base. |
+
+The reviewer's own changes, which nobody else has reviewed, are the group `agent`, `--padding-bytes`, and the assembly of overlays in `faults/replication.py` and `faults/restore.py`. None changes the draws of an existing seed.
+
+## Release 0.8.0, up to d8972ce4
 
 The baseline is release 0.7.0. The review read each hunk that changes or removes a line in `faults/`, `tests/support/`, `tests/conftest.py` and
 `tests/{faults,simulation,system,cluster,deploy,control}/`. For a deleted file it looked for each scenario among the new tests, mostly by their names. Commits
