@@ -38,6 +38,9 @@ Two corrections followed. A rest of under half a lease is not granted: in one te
 cause is inferred from the code, since the failure did not repeat. And the independent test resumed only the two followers of a paused original. Their grantors waited 10 s for the paused leader, gave
 up after 3 s, and served erased users for 6 s, although their own controllers knew of the replacement. A call to the leader now ends as soon as any controller reports one.
 
+A third correction was of a regression. Every gap restarted the 3 s, so a controller that stalled for 0.7 s every 2 s never gave up, and while it could not list the claims, no lease was granted. On a starved machine that also
+happened with a readable archive, because each check spanned a stall and so counted for nothing. The 3 s are now running time that short pauses share, and a check that spans a pause counts as of its own start.
+
 ## Cost
 
 One listing and one commit before the first prediction after a long pause, or after a forward step of the wall clock by a lease or more. If the archive or the leader is down too, predictions resume 3 s later.

@@ -25,13 +25,19 @@ class PauseDetector:
         self._last_time = read_time()
         # The start of the first pause that no check has followed, and the end of the last one.
         self._pause_time, self._resume_time = math.inf, -math.inf
+        # The running time without a check since that start. From the timeout on, the cluster counts as cut off.
+        self._waited_seconds = 0.0
 
     def read_time(self) -> float:
         now = self._read_time()
-        if now > self._last_time + MAX_GAP_SECONDS:
+        if (gap_seconds := now - self._last_time) <= MAX_GAP_SECONDS:
+            self._waited_seconds += gap_seconds if self._pause_time < math.inf else 0
+        else:
+            # Short pauses in a row share one timeout, or a starved process would never reach it.
+            self._waited_seconds = 0 if gap_seconds > CHECK_TIMEOUT_SECONDS else self._waited_seconds
             self._pause_time, self._resume_time = min(self._pause_time, self._last_time + MAX_GAP_SECONDS), now
             self.has_resumed.set()
-        elif now >= self._resume_time + CHECK_TIMEOUT_SECONDS:
+        if self._waited_seconds >= CHECK_TIMEOUT_SECONDS:
             self._pause_time = math.inf
         self._last_time = now
         return now
@@ -42,11 +48,14 @@ class PauseDetector:
 
     def record_check(self, start_time: float, unchecked_seconds: float = 0) -> None:
         """Record a check that began at `start_time`. If another process made it, pass its `get_unchecked_seconds`."""
-        now = self.read_time()
+        self.read_time()
+        self._waited_seconds = 0
         if unchecked_seconds:
-            self._pause_time, self._resume_time = min(self._pause_time, start_time - unchecked_seconds), now
+            self._pause_time = start_time - unchecked_seconds
         elif start_time >= self._resume_time:
             self._pause_time = math.inf
+        else:
+            self._pause_time = max(self._pause_time, start_time)
 
     async def follow_clock(self) -> None:
         """Run until cancelled."""

@@ -1,0 +1,38 @@
+"""Repeated stalls shorten leases only for a while, and a long pause always counts."""
+
+import pytest
+
+from expunge.services.pauses import CHECK_TIMEOUT_SECONDS, READ_INTERVAL_SECONDS, PauseDetector
+
+
+class StallingProcess:
+    def __init__(self):
+        self.now = 0.0
+        self.pauses = PauseDetector(lambda: self.now)
+
+    def run_then_stall(self, running_seconds, stalled_seconds):
+        for _ in range(round(running_seconds / READ_INTERVAL_SECONDS)):
+            self.now += READ_INTERVAL_SECONDS
+            self.pauses.read_time()
+        self.now += stalled_seconds
+        return self.pauses.get_unchecked_seconds()
+
+
+def test_short_pauses_without_a_check_reach_the_timeout_and_a_long_one_counts_again():
+    process = StallingProcess()
+    seconds = [process.run_then_stall(1.25, 0.75) for _ in range(10)]
+    assert 0 < max(seconds) < 5 and seconds[3:] == [0] * 7
+    assert process.run_then_stall(0, 60) == pytest.approx(59.5)
+    assert process.run_then_stall(CHECK_TIMEOUT_SECONDS - 0.5, 0) > 60
+    assert process.run_then_stall(0.5, 0) == 0
+
+
+@pytest.mark.parametrize("stalled_seconds", [0.75, 60])
+def test_check_that_spans_a_pause_counts_as_of_its_start(stalled_seconds):
+    process = StallingProcess()
+    process.run_then_stall(0, stalled_seconds)
+    for _ in range(10):
+        start_time = process.pauses.read_time()
+        process.run_then_stall(0.25, stalled_seconds)
+        process.pauses.record_check(start_time)
+        assert process.pauses.get_unchecked_seconds() == pytest.approx(0.25 + stalled_seconds)
