@@ -137,6 +137,7 @@ before the split into subpackages.
 - [The transformer's training recipe, and how its shards combine](decisions/transformer-accuracy.md)
 - [The PyTorch adapter](decisions/pytorch-adapter.md)
 - [Slots with a device and threads](decisions/slot-resources.md)
+- [A transformer in a cluster: the wave and the prediction](decisions/neural-wave.md)
 
 ## Models and accuracy
 

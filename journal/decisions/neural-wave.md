@@ -1,51 +1,50 @@
-# A wave with the PyTorch example
+# A transformer in a cluster: the wave and the prediction
 
-## Problem
+`benchmarks/neural_wave.py` builds `transformer` with two labels beside `subword` on Davidson's tweets, and promotes it. It times waves against the same training in a process pool, and then kills the leader's node and a worker
+in a wave. It checks every prediction, and compares the digests with the pool's and with a new cluster's. Both targets, 1.1 each, are **missed**.
 
-The target is 1.15 times the same training in a plain process pool that has all 32 CPUs. The cluster shares those CPUs with 40,000
-predictions a second, their load generator, live ingest and individual erasures.
+## Roofline
 
-## Measurements
+A uniform wave is one full training, so the pool is the roofline. The cluster adds a fold of 12 ms and a sum of 2.7 MB for each version, eight checkpoints for each job, and its control plane. A prediction's roofline is the folded model
+itself, plus 20 µs for a request.
 
-With `PYTHONPATH=examples/pytorch_model`, on an idle 32-CPU machine:
+## Waves
 
-| Command, in `benchmarks/` | Result |
-|---|---|
-| `peers/process_pool.py --profile neural` | 35.1 and 36.3 s before the first run below, and 30.4 s after the second |
-| The same with `--voter-counts 0 16` | Recall 0.500 with 16 voters and 0.505 with all: 99.0%, against a target of 98% |
-| `wave_recovery.py --profile neural --shapes uniform` | **Missed:** 86 s, 2.4 times the pool. The import took 108 s, and the disk peaked at 54 GB. A time limit stopped the run during its checks. |
-| The same, run to its end (399 s) | **Missed:** 76 s, 2.5 times the pool; purged after 98 s. **The run failed the availability check**, so it does not count. |
+Three nodes of one slot, with etcd, on three CPUs of a shared machine whose load average was 40 to 110. Five prediction requests a second. Each wave hits the first slice of every shard. Slots run at nice 19 and the pool at 0,
+so other programs slow the cluster more than the pool. No idle machine was available.
 
-In the second run the audit of all 128 shards matched bit for bit (31 s), the scores equalled those of independent training, and recall
-stayed at 96% or more. But 420,456 predictions got 503 during the wave, in 12 of its seconds. That is nearly the whole load of those seconds.
+| Records; shards | The cluster during the pool's run | Wall time: cluster; pool; ratio | CPU seconds: training processes; other processes; pool |
+|---|---|---|---|
+| 2,400; 6 | Idle | 11.0 s; 8.5 s; 1.30 | 31.1 in all; 20.6 |
+| 6,000; 6 | Idle | 17.6 s; 15.3 s; 1.15 | 37.9; 12.4; 39.3 |
+| The same, second wave | Idle | 19.3 s; 17.8 s; 1.09 | 38.5; 11.8; 41.5 |
+| 600; 6, with SQLite | Paused | 5.5 s; 3.6 s; 1.53 | 9.4; 5.4; 9.0 |
+| 22,000; 12 | Paused | 143.8 s; 103.0 s; 1.40 | 321.1; 92.3; 295.3 |
 
-The cause is not known, because the logs were not kept (`--log-directory` keeps them). The hypothesis is that every lease lapsed while etcd
-waited for the disk, which all nodes share and to which the wave writes 21 GB of checkpoints. The evidence is only that I/O wait peaked at
-7 CPUs in one 20 s sample near the wave's end, from 1 or 2 before. A run with etcd on another disk would test it.
+The first three ratios flatter the cluster, since its idle processes took CPU time from the pool. The benchmark now pauses them. The last run was stopped after its first wave. The model's default options changed before the last two rows.
 
-## Where the time goes
+The training processes take 0.93 to 1.09 of the pool's CPU time, with checkpoints, validation and probes. The gap is the other processes: 0.6 to 0.7 cores in the runs of 17 s and more. In the last run that was 32 s for the stores
+with their ledgers, reducers and grantors, 22 s for the controllers, 18 s for etcd and 14 s for the predictors. Three whole nodes shared three CPUs, so it is a fifth of them. On nodes of 8 cores the same cost would be 3%,
+but that is arithmetic. Nothing was tuned for it.
 
-In the second wave all 32 slots were busy, but the trainers got only 15.7 cores and the predictors 6.2. That is 1,200 CPU-seconds of
-training against the pool's 970 to 1,160, so little work is repeated. Before the wave, live ingest and individual erasures alone kept 17.6
-trainer cores busy. The following ran once each, on a busy machine.
+## Predictions
 
-| Part | Experiment | Factor |
+The predictors' CPU time over that of one shard's folded model in a plain loop, on the same texts, with 6 shards. It includes HTTP and the rounds with the grantors. The first runs rotated over three predictors and counted the idle time of all.
+The benchmark now sends to one.
+
+| Requests | Three predictors, three runs | One predictor, one run |
 |---|---|---|
-| Checkpoint deltas and hashing | `experiments/job_cost.py --model torch_model:TorchModel`: a wave job took 3.9 s of CPU, and the training alone 4.8 s | Below the noise |
-| Serving on the same CPUs | An eighth of the shards and of each rate, one node on 4 CPUs: 20.7 s, in which the trainers got 2.7 cores, or 3.5 s for each shard. Every check and the audit passed. | Up to 1.5; other jobs shared those CPUs |
-| Scheduling | `logistic` paced at the pool's 8.6 s for each of 128 shards, on 32 slots, with three individual erasures a second: 40.5 s against 34.6 s | 1.17 |
+| 32 texts each, one at a time | 1.12, 1.26, 1.21 | 1.19 |
+| One text each, one at a time | 1.94, 2.08, 1.75 | 1.33 |
+| One text each, from 32 callers, against batches of 32 | | 1.32 |
 
-These explain about 62 s. The paced run had only 2,300 records in a shard, and failed the recall check at the fixed threshold with 85%.
+As a plug-in with one pass for each voter, it was 16 with 16 shards. The model now runs once at any shard count. A single request adds about 0.9 ms, which was not profiled: the candidates are its round with the grantors,
+the hand-over to the scoring thread, and cold caches.
 
-## Not tried
+## Faults
 
-- Fewer progress commits for a large state. Every 2 s a job waits for three synchronous copies of 4.7 MB.
-- A limit in bytes on ingest jobs. Forty a second would write 500 MB of models a second.
+The runs of 600, 2,400 and 6,000 records finished with no violation. Their waves with a killed node and worker took 10.2 s, 15.4 s and 30.6 s. None of their 1,184 predictions failed, and the slowest took 101 ms.
+The killed node's supervisor starts it again after a second.
 
-## Changes
-
-Neither was timed by itself.
-
-- A shard has 163 MB of checkpoints. With all cores busy its slices take about 0.25 s, from which each checkpoint was written three times
-  with fsync. That threshold is now multiplied by the number of whole 1.5 MB in the state, so it is 0.75 s for this model.
-- One predictor of a machine now reads and copies each 4 MiB model, where all eight did (`plug-in-serving.md`).
+With the PEFT example in place of `transformer`, at a load average of 176, a request of 50 texts got no answer within 30 s after the promotion, and the run ended there. The cause is not known. On a single node at a lower load, such a request
+took 1.0 to 1.2 s, with as much CPU time.
