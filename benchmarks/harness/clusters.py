@@ -1,6 +1,7 @@
 """Start a cluster or attach to one, and import records into it."""
 
 import dataclasses
+import itertools
 import os
 import shutil
 import signal
@@ -149,9 +150,31 @@ def import_share(profile: Profile, endpoints: Endpoints, drivers: DriverGroup, t
         record_count = sum(table.num_rows for table in tables)
     else:
         gateway_urls = endpoints.gateway_urls[drivers.index :: drivers.count] or endpoints.gateway_urls
-        record_count = send_records(dataclasses.replace(endpoints, gateway_urls=gateway_urls), tables)
+        own_endpoints, record_count = dataclasses.replace(endpoints, gateway_urls=gateway_urls), 0
+        remaining_tables = iter(tables)
+        for round_index in itertools.count():
+            round_tables = itertools.islice(remaining_tables, profile.import_round_tables or None)
+            sent_count = send_records(own_endpoints, round_tables)
+            record_count += sent_count
+            if not profile.import_round_tables or not _finish_round(
+                profile, endpoints, drivers, round_index, sent_count
+            ):
+                break
     drivers.publish_value("imported", record_count)
     return record_count
+
+
+def _finish_round(
+    profile: Profile, endpoints: Endpoints, drivers: DriverGroup, round_index: int, sent_count: int
+) -> bool:
+    """Wait until the records of all drivers are trained, and return whether any driver has sent some."""
+    name = f"import-round-{round_index}"
+    if drivers.index == 0:
+        sent_count += sum(drivers.gather_values(name, int))
+        print_progress(f"{name}: sent {sent_count:,} records")
+        wait_until_settled(endpoints, profile.timeout_seconds)
+    drivers.publish_value(name, sent_count)
+    return drivers.wait_for_value(name, int) > 0
 
 
 def send_records(endpoints: Endpoints, tables: Iterable[pa.Table]) -> int:

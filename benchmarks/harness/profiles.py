@@ -50,6 +50,9 @@ class Profile:
     exchange: str = define_option(
         "", "with several drivers, an empty shared directory, or a JSON file with the keys of [cluster.s3]"
     )
+    import_round_tables: int = define_option(
+        0, "above 0, each driver sends this many tables of 100,000 records, and then waits until all are trained"
+    )
     worker_slots: int = define_option(0, "scale up to this many worker slots from the metric")
     worker_start_seconds: float = define_option(60, "delay from the metric's request until a worker starts")
     worker_loss_seconds: float = define_option(0, "above 0, kill a third of the workers this long into the wave")
@@ -158,6 +161,7 @@ PROFILES = {
         ingest_rate=15_000,
         individual_rate=3.5,
         driver_count=12,
+        import_round_tables=170,
         connections=2304,
         load_threads=3,
     ),

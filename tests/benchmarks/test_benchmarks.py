@@ -69,6 +69,7 @@ def test_attached_cluster_with_tls_reports_the_usage_of_each_machine(tmp_path: P
         (tmp_path / "exchange").mkdir()
         # Two chunks, one for each driver.
         arguments += ["--driver-count", "2", "--exchange", str(tmp_path / "exchange"), "--scale", "0.00034"]
+        arguments += ["--import-round-tables", "1"]
         with ThreadPoolExecutor() as executor:
             driver = executor.submit(run_script, "wave_driver.py", *arguments, "--driver-index=1", variables=variables)
             _, result = run_benchmark("wave_recovery.py", *arguments, variables=variables)
