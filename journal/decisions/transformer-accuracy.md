@@ -1,7 +1,9 @@
 # The transformer's training recipe, and how its shards combine
 
 The target is an average precision in 16 shards of 0.97 of one unsharded fine-tune, and above `subword`, on three public sets. The starting point, LoRA with a frozen `A` of rank 32
-under Adam, did not beat `subword` on any. **The result meets it on Jigsaw, and misses it on Davidson and SpamAssassin** ([figures](../../docs/reference/transformer-figures.md)).
+under Adam, did not beat `subword` on any. **The result beats `subword` on Jigsaw, and not on Davidson or SpamAssassin** ([figures](../../docs/reference/transformer-figures.md)). It has 0.84 of a fine-tune on
+Davidson, and 0.99 on SpamAssassin. A Hugging Face fine-tune of Jigsaw takes hours on a core, so the only reference there is this model in one shard, of which it has 0.99.
+OffensEval was added as a fourth set, to show a task that needs meaning. It is no part of the target, and two runs on it helped to choose the rate.
 
 ## Tuning
 
@@ -23,7 +25,7 @@ Davidson and 0.002 on SpamAssassin are not resolved. Steps have 1,024 tokens on 
 | In two passes: rank 64; 128 | | 0.371; 0.380 | 0.986 at 128 |
 | Muon, rank 64, two passes over small slices, rate 0.0015 | 0.899 | 0.372 | 0.985 |
 | At rank 128 | | 0.372 | 0.985 |
-| At rate 0.0025; 0.0009 | 0.900 | 0.361 at 0.0009 | 0.988 at 0.0025 |
+| At rate 0.0025; 0.0009 | 0.900 at 0.0025 | 0.361 at 0.0009 | 0.988 at 0.0025 |
 | With an initial head 3 times as large: rate 0.0015; 0.0022 | | 0.372; 0.361 | 0.988; 0.988 |
 
 The defaults are the last row at rate 0.002. Rank 64 exports 5.3 MB, twice the starting point. Muon costs 7% of a step of 512 tokens, and needs no second moment, so a checkpoint is 10.6 MB.

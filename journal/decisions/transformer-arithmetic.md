@@ -25,7 +25,7 @@ So no float32 code reaches twice a batched Hugging Face pipeline with any margin
 | **Numba kernels, int8 with a scale for each token** | Yes | Yes | It costs 1,000 lines of kernels, and a list of supported architectures |
 
 The last was built. It also takes PyTorch out of predictors and CPU trainers. The kernels compile in 8 s. The digest of a training run is the same with
-VNNI and on the generic x86-64 target. They use explicit fused multiply-adds, unlike the linear kernels, because those are correctly rounded too, and halve the float32 work.
+VNNI, with AVX2 and on the generic x86-64 target. They use explicit fused multiply-adds, unlike the linear kernels, because those are correctly rounded too, and halve the float32 work.
 
 ## Decisions within it
 
