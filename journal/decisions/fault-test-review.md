@@ -2,7 +2,7 @@
 
 A wrong fault test must be replaced by one as strict. A model that wrote none of these changes compared them with their originals.
 
-## Release 0.8.0, from 8225ec9d to e6247fbc
+## Release 0.8.0, from 8225ec9d to 0910fc5a
 
 The review read each hunk that changes or removes a line in `faults/` and `tests/`, except in `tests/{models,cli,data,benchmarks,fuzzing}/` and most of `tests/files/`. It ran no test against its earlier version.
 

@@ -26,7 +26,7 @@ The checker was corrected three times. Its author made the corrections, and nobo
 2. It then reported one more. A correction that has expired still supersedes its record, which the manual also says. Removing exactly those originals gave the served digests.
 3. It crashed on seed 9102, because it decoded over 10,000 records as one request.
 
-It reported each of ten corruptions of seed 9101. That test ran before the second correction.
+It reported each of ten corruptions of seed 9101. That test ran before the second correction, and passed again on seed 9105 with the final checker.
 
 ## Histories
 
@@ -44,6 +44,8 @@ It reported each of ten corruptions of seed 9101. That test ran before the secon
 | cc69cd4e | 9205 | Overlays, about a fifth of the segment files; power losses, damage, old and full disks | 24 | 419 | Every promise held. |
 | f9a1de93 | 9206 | Overlays, 5 nodes; two restores from the disks or a backup, a copy, a rollback | 16 | 606 | Every promise held. |
 | 69aec101 | 9207 | Shipped defaults, 5 nodes in 3 zones; slow faults | 28 | 1,544 | **P4**, 46 predictions. The other promises held. |
+| 4853f2fc | 9208 | Shipped defaults, corrections, padded records; the default kinds and `agent` | 22 | 455 | Every promise held. |
+| 0910fc5a | 9209 | Shipped defaults, padded records; freezes, stalls and partitions | 14 | 428 | Every promise held. |
 
 Each run of `faults/replay` also restarts every node in turn. Seed 9206, and the last run of 9203, also had the fix of the worker.
 
@@ -52,11 +54,11 @@ Each run of `faults/replay` also restarts every node in turn. Seed 9206, and the
 | Finding | Outcome |
 |---|---|
 | **P2.** An original ignored [a claim that it could not read](../bugs/identity-unreadable-claim.md). | Fixed. |
-| **P2.** The two followers of [a paused original](../bugs/identity-paused-original-serves.md) served erased users for 6 s if its leader stayed paused. Six other orders of resuming served nothing. | Fixed, and repeated at ce655e44. |
+| **P2.** The two followers of [a paused original](../bugs/identity-paused-original-serves.md) served erased users for 6 s if its leader stayed paused. Six other orders of resuming served nothing. | Fixed. That order and three others served nothing at 0910fc5a. |
 | **P3, P5.** A frozen `nn.Embedding(max_norm=...)` gave one text two scores. A buffer that changes only on a long input carried one shard's records into another's weights. `check-model` passed both. An integer buffer trained, and predictions ignored it. | Fixed, and repeated with all 12 modules at 58e31302. |
-| **A lost label.** `import` ignored a declared label's column beside the column `labels`, with exit status 0. `score` shifted its row numbers after an empty text. | Fixed, with tests by the author. |
+| **A lost label.** `import` ignored a declared label's column beside the column `labels`, with exit status 0. `score` shifted its row numbers after an empty text. | Fixed, and repeated at 4853f2fc. |
 | **P4.** A worker's predictor loaded no version while its first reducer was cut off from the other nodes. Seed 9203 failed in 3 rounds at 8225ec9d, 2 at 58e31302, and 1 after the first fix. | It passed after the second fix, under a third of the load. |
-| **P4.** Stalls of over 0.5 s that came less than 3 s apart counted as one pause without an end. With unreadable claims, a controller that stalled for 0.7 s every 2 s stopped all predictions. Three refusals of seed 9207 name a pause too; its timeouts may be the machine's load alone. | Open at e11bf21c.
+| **P4.** Stalls of over 0.5 s that came less than 3 s apart counted as one pause without an end. With unreadable claims, a controller that stalled for 0.7 s every 2 s stopped all predictions. Three refusals of seed 9207 name a pause too; its timeouts may be the machine's load alone. | Fixed: the stalled controller refuses nothing at 0910fc5a. **Seed 9207 was not repeated**, so its timeouts remain unexplained.
 | [Late entries](../bugs/identity-late-entries-fork-the-archive.md) fork the archive. | Open. Nothing is lost. |
 
 ## Scenarios without a finding
@@ -76,4 +78,5 @@ Each run of `faults/replay` also restarts every node in turn. Seed 9206, and the
 - More than five nodes, so no tree of more than one level, no second row of reducers, and no pacing of a fleet. Weights above 24 MiB. A GPU. A base from the hub.
 - A `TorchModel` under faults, and weights of neural models or of several labels in the stores' buffers. The harness searches those only for `logistic` and `subword` with one label.
 - Partitions and disk faults under TLS, thresholds, `replaced_volumes_are_destroyed` with a new volume, `/health/stoppable`, and the SDK's preference for near predictors.
+- Overlays in seeds 9206, 9208 and 9209 are inferred from the padding. They were counted only in 9205.
 - A long run of steady erasures. The clients' limit of 600 open erasures and the faults kept the rate below what was offered, and no history shows for how long the scheduler took it for steady.
