@@ -62,3 +62,17 @@ rewrites for 15 s again. The limit now stays a quarter, and waves within 15 s co
 
 The cost is not measured: a wave of single requests that lasts over 20 s now shares the disks with rewrites, and ends one rewrite later. While the limit is saturated, a shard that is never idle gets a rewrite only
 if one ends together with its job, or else after 300 s.
+
+## At the medium size
+
+`benchmarks/steady_erasures.py --profile medium --seconds 200` at 0db37d6a, once, on a virtual machine with 32 cores whose CPUs waited 736 s for the host. Every check passed. The target's 15 minutes
+were not run, and a run of the commit before these rules exceeded its time limit without a figure.
+
+| Mean share voting | Purge, p50; p99 | Acknowledgment, p50; p99 | Retrains; rewrites |
+|---|---|---|---|
+| 97.8% | 60; **132 s** | 1.4; 5.1 s | 17,151; 265 |
+
+**The vote meets its target, and the purge misses it.** The schedule offers 1,700 rewrites in that time. Six at once finished 255, which is 4.7 s for each if the limit was always used, where the roofline assumed 0.6 s. The disk
+took 133 MB/s. It is not known whether they waited for the disk, for its pacing or for a CPU. To meet 30 s, either a rewrite takes about 1 s, or more run at once. Try the limit in `_limit_wave_rewrites` first, with a trace of one rewrite.
+
+An acknowledgment by a clean model took a mean of 0.4 s for a slot, 0.4 s for the job and 0.5 s for its publication. With 86 retrains a second the slots were nearly full, and fewer, larger rounds would leave the rewrites more.
