@@ -47,4 +47,4 @@ The runs of 600, 2,400 and 6,000 records finished with no violation. Their waves
 The killed node's supervisor starts it again after a second.
 
 With the PEFT example in place of `transformer`, at a load average of 176, a request of 50 texts got no answer within 30 s after the promotion, and the run ended there. The cause is not known. On a single node at a lower load, such a request
-took 1.0 to 1.2 s, with as much CPU time.
+took 1.0 to 1.2 s, with as much CPU time. A second run with the same arguments and 700 records, at a load that fell from 100 to 10, finished with no violation and no failure in 194 predictions. That does not explain the first.

@@ -38,6 +38,9 @@ A restore and a node with an empty disk need only the model's version, so that i
   The base is now a directory of links to the selected files.
 - A part for an empty file was an empty object, for which a range request has no portable answer. Part 0 now creates all files.
 - `base = "."` under `expunge up` would have copied the data directory, with its records, to where no purge reaches. That is refused.
+- The test of a restore from the bucket failed twice on a busy machine, with "has not loaded ensemble". The first guess was that an ensemble counted as `ready` before any predictor served. That was true and is fixed, but was not the whole cause.
+  After that restore no shard votes, so a predictor loads the empty ensemble without a reducer, and it is `ready`. The first sum then waits for the reducer to try and load the plug-in: 0.5 s on an idle machine. Beyond 2 s, a predictor refuses an
+  unpromoted ensemble, by design. The test now promotes the ensemble first, for which a request waits. Loading plug-ins in the reducers ahead of the first sum would shorten that wait, and was not done.
 
 ## Limits
 

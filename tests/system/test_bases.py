@@ -117,7 +117,9 @@ def test_base_returns_from_the_bucket_after_the_loss_of_every_disk(tmp_path, moc
         with nodes.create_client() as client:
             client.ingest(RECORDS)
             build_ensemble(client, "pretrained", create_tables(source))
-            scores = client.predict(["text"], ensemble="pretrained").scores
+            # A predictor may refuse an unpromoted ensemble whose latest version it is still loading.
+            client.promote_ensemble("pretrained")
+            scores = client.predict(["text"]).scores
         shutil.rmtree(source)
         nodes.wipe_nodes("c")
         nodes.start_nodes("c", "c", "--restore")
@@ -126,9 +128,9 @@ def test_base_returns_from_the_bucket_after_the_loss_of_every_disk(tmp_path, moc
         nodes.stop_nodes("c")
         nodes.start_nodes("c", "c")
         with nodes.create_client() as client:
-            client.wait_until_built("pretrained", WAIT_SECONDS)
-            client.wait_until_settled(WAIT_SECONDS, ensemble="pretrained")
-            assert client.predict(["text"], ensemble="pretrained").scores == scores
+            client.wait_until_settled(WAIT_SECONDS)
+            prediction = client.predict(["text"])
+            assert (prediction.ensemble, prediction.scores) == ("pretrained", scores)
 
 
 def test_ensemble_trains_only_in_a_slot_with_its_device_and_threads(start_cluster, tmp_path):
