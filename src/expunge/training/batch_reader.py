@@ -47,15 +47,18 @@ class BatchIndexCache:
         ranges = [(item.reference, ByteRange(0, item.index_size, item.index_digest)) for item in missing]
         for item, data in zip(missing, read_ranges(objects, ranges), strict=True):
             indexes[item.index_digest] = bytes(data)
-            self._add_index(item.index_digest, indexes[item.index_digest])
+        self._keep_indexes(indexes)
         return [indexes[digest] for digest in digests]
 
-    def _add_index(self, digest: bytes, index: bytes) -> None:
+    def _keep_indexes(self, indexes: dict[bytes, bytes]) -> None:
+        """`indexes` stay even beyond the limits, because the next shard's job would fetch all of them again."""
         with self._lock:
-            if digest not in self._indexes:
+            for digest, index in indexes.items():
+                self._byte_count += len(index) - len(self._indexes.pop(digest, b""))
                 self._indexes[digest] = index
-                self._byte_count += len(index)
-            while self._byte_count > _MAX_CACHED_BYTES or len(self._indexes) > _MAX_CACHED_INDEXES:
+            while len(self._indexes) > len(indexes) > 0 and (
+                self._byte_count > _MAX_CACHED_BYTES or len(self._indexes) > _MAX_CACHED_INDEXES
+            ):
                 self._byte_count -= len(self._indexes.popitem(last=False)[1])
 
 
