@@ -204,7 +204,8 @@ class RoundRunner:
     def update_stop_reason(self) -> None:
         """Call this periodically."""
         lease, now = self._lease, read_lease_clock()
-        if lease.required_version <= lease.applied_version:
+        # The time of the first load is no lag.
+        if lease.required_version <= lease.applied_version or not self._has_served:
             self._current_time = now
         has_lease, reason = lease.is_held(now), None
         is_cut_off = read_clock() >= self._unanswered_since + MAX_LAG_SECONDS
