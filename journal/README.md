@@ -218,6 +218,7 @@ before the split into subpackages.
 - [A predictor that lags waits for etcd while the leader's node is frozen](bugs/serving-lagging-predictor-waits.md)
 - [On a slow link, a replaced node's trainers delay its readiness](bugs/store-trainers-delay-catch-up.md)
 - [Too many single erasures are delayed, and get no 429](bugs/erasure-overload-gets-no-429.md)
+- [A wave of 500,000 accounts on 48 machines overloads the ledger](bugs/ledger-large-wave-overloads-reads.md)
 
 ## Stated limits
 

@@ -13,9 +13,9 @@ The earlier goals are in the entries for [0.2.0](decisions/goals-0.2.0.md) and [
 | CPU time of a three-node start | 24 s | 5 s | Met: 2.6 s ([fork server](decisions/fork-server.md)) |
 | The scheduler's queues; constants | 13; 57 | 1; 20 | One fair queue, with an instance for each kind of slot; 20, besides the fences' 5 and the numbers of its table ([entry](decisions/one-scheduler.md)) |
 | The first ensemble as a special case | 49 lines | None | **Missed:** about 30 ([what remains](decisions/migrations.md)) |
-| README; largest page of the manual; changelog | 13 KB; 24 KB; 47 KB | 3 KB; 8 KB; 10 KB | Met: 2.7 KB; under 8 KB; 9 KB |
+| README; largest page of the manual; changelog | 13 KB; 24 KB; 47 KB | 3 KB; 8 KB; 10 KB | 2.7 KB; under 8 KB; **12 KB** |
 | A newcomer deploys, erases a list and restores from the manual | Not tried | Yes | Met in [a model-run test](decisions/manual-test.md), without systemd and with one guess |
-| Lines of source | 65,400 | None | 67,400. The rules deleted guesses, but identity, pins and the launcher added more. |
+| Lines of source | 65,400 | None | 79,300 |
 
 Two measurements have no target yet, and are too slow for a wave of 5 s. `erase --file` takes 1.4 to 5.3 CPU-seconds to read and check 500,000 rows on a busy machine, where it took
 5 to 15 ([entry](decisions/wave-admission.md)). Each ingest now waits for a write to the ledger archive, which adds 1 to 4 ms on a local disk and is not measured with a bucket.
@@ -24,18 +24,18 @@ Two measurements have no target yet, and are too slow for a wave of 5 s. `erase 
 
 | Measure | Released | Target | Now |
 |---|---|---|---|
-| **Wave recovery, large** | Not run. 500,000 accounts took 14.8 s on `wide` | **5 s** | Not measured |
+| **Wave recovery, large** | Not run. 500,000 accounts took 14.8 s on `wide` | **5 s** | **Missed:** 22.5 s for new accounts, and the next wave cost the leader its term. The run was stopped, and did not pass its checks ([entry](decisions/large-runs.md)) |
 | The same with the leader's machine killed a second into it; with a zone cut off | 8.5 s; 8 s at production (0.3.0) | 9 s; 9 s | Not measured |
 | Production (its kernels and fixed steps need 1.5 to 1.9 s); with one link at 20 Mbit/s | 4.7-5.2 s; 16-26 s (0.3.0) | 2.5 s; 8 s | Not measured |
 | Wide | 8.4 s | 4 s | **Missed:** 5.4 s (4.2 new, 4.5 adjacent), in one run with every check passing. An earlier run on noisier hosts took 10.8 s and was abandoned ([entry](decisions/wide-runs.md)) |
 | Medium | 1.85-1.95 s | 0.9 s, and a third of Vowpal Wabbit's offline retrain | **Missed:** 1.65-1.76 s against 2.00-2.33 s in alternate runs with the default model; the host delayed two of the old runs ([entry](decisions/job-roofline.md#result)). Its purge is not faster: 41-47 s against 33-53 s. Vowpal Wabbit was not run. |
-| One erasure acknowledged, p50, at wide and large: quiet; in a wave | 1.5-1.8 s; 1.7-2.2 s (wide) | 0.15 s; 0.5 s | **Missed:** 0.24-0.52 s; 0.90-1.38 s at wide |
+| One erasure acknowledged, p50, at wide and large: quiet; in a wave | 1.5-1.8 s; 1.7-2.2 s (wide) | 0.15 s; 0.5 s | **Missed:** 0.24-0.52 s; 0.90-1.38 s at wide, and 0.83 s; 5.8 s at large |
 | Fleet: acknowledgment p50; wave; the leader's CPU | 20 s, and an election; 21 s at 160 nodes; saturated | 0.3 s; 3 s; half a core | **Missed:** 0.86 s; 4.3 s; 0.97 cores, with no election. One run each. Earlier waves that followed the steady phase took 6.8-9.6 s ([entry](decisions/node-agent.md)) |
 | Fleet: 5,000,000 accounts | 59 s at 160 nodes, and an election | 15 s, with none | **Missed:** 17.4 s, with none, in one run |
 | Fleet: wait of a request without a version token | 104 ms | 15 ms | Met: 12.2 ms, in one run |
 | Medium at 100 erasures a second for 15 minutes: purge p99; mean share voting | Up to 311 s; 94% (32 shards, 6 slots) | 30 s; 97% | **Missed** for the purge: 132 s, because the rewrites cannot keep up. Met for the vote: 97.8%. One run of 200 s on a busy host, with an acknowledgment p50 of 1.4 s ([entry](decisions/steady-erasures.md#at-the-medium-size)). |
 | Bytes written to purge 49 users from a production shard, all copies | 100 MB | 20 MB | **Nearly met for a first purge, missed for a series:** 23 MB at the device (18 in the files) against 101, and a mean of 40 over 12 purges in a row. One store on ext4, times three, with a threshold of 0.4 that is now a third ([entry](decisions/purge-cost.md)). |
-| Import until trained, production | 380 s (0.3.0) | 190 s | Not measured |
+| Import until trained, production | 380 s (0.3.0) | 190 s | Not measured at production. The same records took 93 s at wide, which has four times the disks. A billion took 645 s, in five rounds |
 | Records a second on one gateway core, in Arrow bodies of 100 | 3,800 | 40,000 | Met in one run each, on a busy machine: 43,000 with 21 connections to a gateway, 66,000 with 64, and 10,500 with one ([entry](decisions/small-ingests.md)) |
 
 ## A neural model

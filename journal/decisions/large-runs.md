@@ -19,6 +19,31 @@ a second, and where a wave of 500,000 accounts then spends its time**. That depe
 The product needs an import that is bounded by itself. Refusing bulk requests from some number of batches on would do it for a fast model, but a slow one would then train for hours between the rounds. So the fix is to let
 compaction take all slots while an import waits, and that is not built. Meanwhile the benchmark imports in rounds, as a user can.
 
+The second run showed that I had missed the main cause of the slow compaction.
+
 ## The second run
 
 **The question, written before it:** with the import in five rounds, the rest of the first question, which is the load and the wave.
+
+0910fc5a, 152 core-hours. **It is no valid result:** I changed the code during the import, one driver's predictions were late, and I stopped the run in its second purge, without a uniform wave, a comparison of scores or an audit.
+
+**The import.** The first round took over three minutes, and one store had sent 35 GB by then, for 0.6 GB of records. A batch's index has an entry for each shard, which is 229 kB at 4,096. The trainers' cache of 64 MB held a quarter of a
+round's indexes, so every job fetched nearly all of them, twice, to read 6 kB from each batch. The cache now keeps all indexes of its last job (677bf299). I applied that change on the nodes, and restarted them zone by zone. The later rounds took about 100 s each,
+and the billion records were trained after 645 s. A node then held 9 GB. Whether an import in one round now fits is not known.
+
+| New accounts, 500,000 | |
+|---|---|
+| **Recovery** | **22.5 s**, with 3,358 of 4,096 shards voting at the lowest |
+| Mean ms: ledger; enforcement; commit; load; leases; report | 2,662; 4,860; 124; 1,019; 1,640; 403 |
+| The same: slot; job; publication; serving | 6,882; 1,691; 2,235; 1,153 |
+| Jobs a shard; purged | 1.08; 56 s |
+| One erasure acknowledged, p50: before the wave; in it | 0.83 s; 5.8 s |
+| Prediction p99 of the first driver: before the wave; in it | 77 ms; 205 ms |
+| Ingest to vote, p99, on the ordinary day | 40 s |
+
+Eleven drivers had every prediction answered within 1 s in that period. The twelfth had a million late ones, from long before the wave on. Its machine lost 53% of its CPU time to its host when I looked, so I blame the driver, but the check failed.
+
+The adjacent wave [overloaded the ledger](../bugs/ledger-large-wave-overloads-reads.md), and the leader stepped down. That is probably also most of the 22.5 s, and is the first thing to fix. Next are the leader, at 74% of a core on an ordinary day, of which
+the benchmark's four status requests a second are a sixth, and the store on its node, at 76%.
+
+For the next run: start more drivers than the load needs, since one machine in twelve was starved.

@@ -229,3 +229,17 @@ async def test_audit_reads_each_entry_once_and_switches_to_the_chain_of_the_give
         for sequence in (head.sequence // 2, head.sequence):
             erased_rows = tombstones.create_erased_mask(table, KEY, sequence).nonzero()[0].tolist()
             assert erased_rows == list_erased_rows(ledger.targets[:sequence])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/ledger-large-wave-overloads-reads.md")
+async def test_processes_of_a_node_read_a_large_wave_once(ledger, tmp_path, monkeypatch):
+    monkeypatch.setattr(tombstone_follower, "MAX_PRIVATE_TOMBSTONES", 4)
+    monkeypatch.setattr(tombstone_follower, "FLUSH_DELAY_SECONDS", 10)
+    followers = [TombstoneFollower(ledger, KEY, str(tmp_path)) for _ in range(8)]
+    first_head = ledger.append_entries(1)
+    for follower in followers:
+        await follower.load_index(first_head)
+    ledger.read_count, head = 0, ledger.append_entries(6)
+    for follower in followers:
+        check_index(await follower.load_index(head), ledger)
+    assert ledger.read_count == 6
