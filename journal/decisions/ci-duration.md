@@ -176,3 +176,15 @@ no longer once for each node.
   etcd 0.08. Longer intervals while idle would save about 8 minutes, and delay the first operation. That was not tried.
 - Importing aiohttp reads the system's certificates twice, about 0.06 s in each command that calls a cluster.
 - The supervisor imports NumPy only because `MemberRecord` shares a module with the placement, about 0.08 s.
+
+## With the agent, labels and the transformer
+
+cab8e862 passed in **14 min 33 s** on an otherwise idle machine, with 275 CPU-minutes and 401 worker-minutes. The new test files are only 10 of those worker-minutes. The old ones took a median of 1.18 times their recorded durations, the simulations too.
+Side by side with 8225ec9d, one group of simulation seeds took 82 s against 74 s, and an idle cluster 0.33 cores against 0.32. So the code explains about a tenth, and the rest is not explained. The host took up to a third of the
+CPU time earlier that day, and may have been slower. Running 8225ec9d's whole CI on the same day would settle that.
+
+Two runs at a load of 130 to 175 had five and four failures. These have no known cause, and did not repeat on the idle machine:
+
+- `tests/faults/test_campaign.py`: one prediction with a version token had no reply for 5.8 s, while a tokenless one beside it was answered after 2.1 s. Its client's own timeout fired late, which fits a stalled client, but a fault of the predictor is not excluded.
+- `test_replies_of_another_route_do_not_defer_the_timeout_of_queued_calls` saw four requests in place of two.
+- `test_pages_of_large_values_stay_small` counted one small reply more, probably of a probe.
