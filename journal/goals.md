@@ -9,7 +9,7 @@ The earlier goals are in the entries for [0.2.0](decisions/goals-0.2.0.md) and [
 | Measure | Released | Target | Now |
 |---|---|---|---|
 | Known bugs that lose data or answer wrongly | 16 of 29 known issues, and more unlisted | None | Met. Cases that no program can decide remain as [stated limits](../docs/known-issues.md). |
-| The whole of CI | 17 to 23 minutes | 10 minutes, three times in a row | **Missed:** 14 min 33 s. It was 9 min 15 s to 9 min 53 s before the work on scale and models ([runs](decisions/ci-duration.md)) |
+| The whole of CI | 17 to 23 minutes | 10 minutes, three times in a row | **Missed:** 14 min 33 s, and 11 min 14 s in the next run. It was 9 min 15 s to 9 min 53 s before the work on scale and models ([runs](decisions/ci-duration.md)) |
 | CPU time of a three-node start | 24 s | 5 s | Met: 2.6 s ([fork server](decisions/fork-server.md)) |
 | The scheduler's queues; constants | 13; 57 | 1; 20 | One fair queue, with an instance for each kind of slot; 20, besides the fences' 5 and the numbers of its table ([entry](decisions/one-scheduler.md)) |
 | The first ensemble as a special case | 49 lines | None | **Missed:** about 30 ([what remains](decisions/migrations.md)) |

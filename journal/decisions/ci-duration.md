@@ -183,6 +183,8 @@ cab8e862 passed in **14 min 33 s** on an otherwise idle machine, with 275 CPU-mi
 Side by side with 8225ec9d, one group of simulation seeds took 82 s against 74 s, and an idle cluster 0.33 cores against 0.32. So the code explains about a tenth, and the rest is not explained. The host took up to a third of the
 CPU time earlier that day, and may have been slower. Running 8225ec9d's whole CI on the same day would settle that.
 
+c11a2d4f, which differs only in one test, documents and the recorded durations, then passed in **11 min 14 s**, with 238 CPU-minutes. The same work took 13% less CPU time, so the machine's speed does vary.
+
 Two runs at a load of 130 to 175 had five and four failures. These have no known cause, and did not repeat on the idle machine:
 
 - `tests/faults/test_campaign.py`: one prediction with a version token had no reply for 5.8 s, while a tokenless one beside it was answered after 2.1 s. Its client's own timeout fired late, which fits a stalled client, but a fault of the predictor is not excluded.
