@@ -42,9 +42,14 @@ policy therefore defines it. A new node replaces one of the members of its zone 
 The second version has no times. A join stores its zone's members as candidates, and each poll strikes its sender out. The sets of one zone are nested, so the members of a set are all
 replaced once as many joins have subsets of it as it has members. It is shorter, and all of the same seeds finish without an operator.
 
-**The limit that remains.** A node that is added for capacity, while another of its zone is unreachable for the whole timeout, is indistinguishable from a replacement. No
-observation inside the cluster separates the two, and asking the platform would tie Expunge to each one. The manual states it. The harm is bounded: the copies
-are repaired first, and the volume is reported and swept when it returns.
+**That was still a guess, and is deleted.** A node that is added for capacity, while another of its zone is unreachable for the whole timeout, is indistinguishable from a
+replacement. The policy then reported a purge while the unreachable disk held the records, which breaks P8. I had first called that a limit, and put it in the manual. The simulation missed it because it never added a node for capacity.
+
+| Option | Verdict |
+|---|---|
+| A declared size for each zone | Wrong again as soon as a group is scaled without a change of the configuration |
+| `--replaces NAME` on the new node | Redundant: whoever knows the old name can give it to the new node |
+| **Only the same name proves a replacement.** A platform that invents names runs `remove-node` in its termination hook | The platform alone knows that it has destroyed a machine. The stored candidates and half of the module are gone |
 
 **A volume that returns under its node's name** is an old disk. Its store sweeps before it serves, but its ledger and etcd wait only for their own catch-up, and
 not for that sweep. They hold no records, and the sweep needs a leader, who may need their vote.

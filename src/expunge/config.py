@@ -382,9 +382,9 @@ class ClusterConfig(Section, frozen=True):
     migrated_bucket_prefix: Name | None = None
     # A running node takes the seat of a member of the quorum that has not answered for this long. 0 disables that.
     replacement_timeout_seconds: NonNegativeSeconds = 300
-    # Purges stop waiting for the disk of a replaced node once its copies are repaired, without `remove-node`. It is off
-    # because P8 then relies on this statement (journal/decisions/automatic-replacement.md). Turn it on where the
-    # platform destroys a machine's volume with the machine.
+    # Purges stop waiting for a node's old disk once the node runs on a new one and its copies are repaired, without
+    # `remove-node`. It is off because P8 then relies on this statement (journal/decisions/automatic-replacement.md).
+    # Turn it on where the platform destroys a machine's volume with the machine.
     replaced_volumes_are_destroyed: bool = False
 
     def list_initial_members(self) -> tuple[NodeConfig, ...]:

@@ -40,19 +40,31 @@ def test_new_machine_replaces_a_dead_leader_and_the_old_volume_is_swept_when_it_
             erasure = client.erase(["erased"], wait="retrained")
             cluster.install_node("d")
             cluster.start_nodes("d")
+            client.remove_node(name)  # The platform's termination hook.
             erasure.wait_until("purged", 2 * WAIT_SECONDS)
+            wait_until(lambda: sorted(client.get_status().quorum.members) == names, 2 * WAIT_SECONDS)
             status = wait_until(lambda: (status := client.get_status()).health == "healthy" and status)
         assert sorted(status.quorum.members) == [node.name for node in status.nodes] == names
         assert not any(find_canary(cluster.get_data_directory(item), "erased") for item in names)
 
         cluster.launch_nodes(name)
-        wait_until(lambda: "volume_returned" in [problem.code for problem in client.get_status().problems])
         wait_until(lambda: not find_canary(cluster.get_data_directory(name), "erased"))
         status = client.get_status()
         assert sorted(status.quorum.members) == [node.name for node in status.nodes] == names
 
         # The same name and address, with an empty volume.
-        cluster.kill_nodes(name, "d")
-        shutil.rmtree(cluster.get_data_directory("d"))
+        cluster.kill_nodes(name)
+        client.ingest([create_canary("late")])
+        wait_until(lambda: find_canary(cluster.get_data_directory("d"), "late"))
+        cluster.kill_nodes("d")
+        data_directory = cluster.get_data_directory("d")
+        old_volume = data_directory.rename(tmp_path / "old-volume")
         cluster.start_nodes("d")
-        client.erase(["u1"]).wait_until("purged", WAIT_SECONDS)
+        client.erase(["late"]).wait_until("purged", WAIT_SECONDS)
+
+        cluster.kill_nodes("d")
+        shutil.rmtree(data_directory)
+        old_volume.rename(data_directory)
+        cluster.launch_nodes("d")
+        wait_until(lambda: "volume_returned" in [problem.code for problem in client.get_status().problems])
+        wait_until(lambda: not find_canary(data_directory, "late"))

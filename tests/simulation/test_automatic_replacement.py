@@ -14,7 +14,7 @@ from expunge.control.nodes.replaced_volumes import ReplacedVolumeTracker
 from expunge.control.quorum import replacement
 from expunge.control.quorum.changes import advance_change, has_majority, is_change_applied, list_member_sets
 from expunge.control.quorum.replacement import ReplacementPlanner
-from expunge.protocol import PollSweep
+from expunge.protocol import PollSweep, RemoveNode
 from tests.simulation import cluster as cluster_module
 from tests.simulation.scenario import run_seed
 from tests.simulation.store import Store
@@ -72,7 +72,7 @@ class World:
 
     def inject_fault(self) -> None:
         now, machine = self.driver.now, self.random.choice(self.list_running())
-        kind = self.random.choice(["cut", "cut", "leader", "disk", "address", "name"])
+        kind = self.random.choice(["cut", "cut", "leader", "disk", "address", "name", "growth"])
         running_names = {item.node.name for item in self.list_running() if item.node in self.quorum.list_nodes()}
         has_slack = all(
             has_majority(running_names - {machine.node.name}, names) for names in list_member_sets(self.quorum)
@@ -81,6 +81,9 @@ class World:
             self.replace_leader()
         elif kind == "cut":
             machine.start_time = now + self.random.choice([3, 15, 30, 100])
+        elif kind == "growth":
+            node = replace(machine.node, name=f"node-{now:.0f}-added", host=f"host-{now:.0f}-added")
+            self.machines[node.name] = Machine(node, f"disk-{now:.0f}", now, now)
         elif has_slack and not self.quorum.change and machine.last_poll_time == now:
             node, start_time = machine.node, now + self.random.choice([2, 10, 40])
             if kind != "disk":
@@ -92,6 +95,8 @@ class World:
             self.machines[node.name] = Machine(node, f"disk-{now:.0f}", start_time, now)
             self.machines[node.name].can_join_quorum = self.random.random() < 0.8
             self.replaced_disk_ids.add(machine.disk_id)
+            if kind == "name":
+                self.driver.run_iteration(RemoveNode(machine.node.name))  # The platform's termination hook.
 
     def run_second(self) -> None:
         self.driver.now += 1
@@ -127,7 +132,7 @@ class World:
             assert self.driver.config.cluster.replaced_volumes_are_destroyed
             assert disk_ids <= self.replaced_disk_ids, "a node that is merely unreachable was declared destroyed"
             assert self.driver.now >= self.repair_end_time, "a volume was declared destroyed before the repair"
-            assert {node.name for node in self.quorum.members} <= self.driver.machine.membership.members.keys()
+            assert {item.node.name for item in self.list_running()} <= self.driver.machine.membership.members.keys()
             self.counters["declaration"] += 1
         self.declared_disk_ids = disk_ids
 

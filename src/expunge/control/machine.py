@@ -93,7 +93,7 @@ class ControlMachine:
         self.grantors = GrantorTracker(self.write_batch, stored, quorum, config.serving.lease_seconds)
         self.membership = Membership(self.write_batch, stored, config.cluster, now)
         self.membership.apply_catalog(self.shards.catalog)
-        self.replaced_volumes = ReplacedVolumeTracker(self.write_batch, stored, self.membership, config.cluster)
+        self.replaced_volumes = ReplacedVolumeTracker(self.write_batch, stored, self.membership)
         self.purge = PurgeTracker(self.membership, leader_term)
         self.unread_data = next(load_values(stored, UNREAD_DATA_KEY, protocol.UnreadData), None)
         self.unread_disks = UnreadDiskTracker(
@@ -201,9 +201,8 @@ class ControlMachine:
             case protocol.PollJobs():
                 self._handle_trainer_poll(request)
             case protocol.PollSweep():
-                is_new_name = request.node.name not in self.membership.members
                 member = self.membership.record_poll(request, self.now)
-                self.replaced_volumes.record_poll(request, is_new_name, self.unix_time)
+                self.replaced_volumes.record_poll(request, self.unix_time)
                 self.purge.record_sweep(member, request)
                 self.unread_disks.record_poll(request, member.swept_round)
                 self._record_lost_models(request.lost_keys)
@@ -467,7 +466,7 @@ class ControlMachine:
         if (
             self.config.cluster.replaced_volumes_are_destroyed
             and not (self.recovery.get_unseen_report() or self.unread_disks.may_have_unread_data())
-            and self.replaced_volumes.declare_volumes(self.grantors.list_member_names(), self.now)
+            and self.replaced_volumes.declare_volumes(self.now)
         ):
             self.purge.require_next_round()
 

@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from expunge.config import NodeConfig, Quorum
+from expunge.config import NodeConfig
 from expunge.control.status.summary import RETURNED_VOLUME_NOTICE_SECONDS, create_status
 from expunge.protocol import PollSweep
 from tests.support.control import NODES, ControlDriver
@@ -39,14 +39,13 @@ def list_problem_codes(driver):
 
 
 @pytest.mark.parametrize("has_policy", [False, True])
-@pytest.mark.parametrize("new_poll", [NEW_DISK_POLL, NEW_NODE_POLL])
-def test_purge_passes_a_replaced_volume_only_with_the_policy_and_its_return_is_reported(new_poll, has_policy):
+def test_purge_passes_a_replaced_volume_only_with_the_policy_and_its_return_is_reported(has_policy):
     driver = create_driver(replaced_volumes_are_destroyed=has_policy)
     erasure_id = driver.erase(3)
     for _ in range(3):
         driver.finish_jobs()
-    send_polls(driver, [*POLLS[:2], new_poll])
-    send_polls(driver, [*POLLS[:2], new_poll], 3)
+    send_polls(driver, [*POLLS[:2], NEW_DISK_POLL])
+    send_polls(driver, [*POLLS[:2], NEW_DISK_POLL], 3)
     assert driver.get_state(erasure_id) == ("purged" if has_policy else "retrained")
     assert "volume_returned" not in list_problem_codes(driver)
     driver.run_iteration(POLLS[2])
@@ -62,9 +61,10 @@ def test_purge_passes_a_replaced_volume_only_with_the_policy_and_its_return_is_r
     "polls",
     [
         [],
-        [replace(NEW_NODE_POLL, node=NodeConfig("new", zone="other"))],
-        [replace(NEW_NODE_POLL, missing_copy_count=1)],
-        [replace(NEW_NODE_POLL, counted_node_names=frozenset({"node-0", "node-1", "node-2", "new"}))],
+        # A node that is added for capacity replaces no unreachable one.
+        [NEW_NODE_POLL],
+        [replace(NEW_DISK_POLL, missing_copy_count=1)],
+        [replace(NEW_DISK_POLL, counted_node_names=frozenset({"node-0", "node-1", "node-2", "new"}))],
         [replace(NEW_DISK_POLL, counted_node_names=frozenset())],
         [replace(NEW_DISK_POLL, lost_keys=("shard-0/1-segment",))],
         [replace(NEW_DISK_POLL, has_unread_data=True)],
@@ -78,30 +78,3 @@ def test_volume_stays_until_its_node_is_replaced_and_repaired(polls):
     send_polls(driver, POLLS[:2] + polls)
     assert is_old_disk_awaited(driver)
     assert not any(key.startswith("presumed-destroyed/") for key in driver.stored)
-
-
-def test_node_that_polled_after_a_join_is_not_replaced_by_it():
-    driver = create_driver()
-    send_polls(driver, [NEW_NODE_POLL, *POLLS], 1)
-    driver.replace_leader()
-    send_polls(driver, [*POLLS[:2], NEW_NODE_POLL])
-    assert is_old_disk_awaited(driver)
-
-
-def test_one_new_node_replaces_neither_of_two_silent_ones():
-    driver, spare_polls = create_driver(), [PollSweep(NodeConfig(name), name) for name in ("x", "y")]
-    send_polls(driver, spare_polls + POLLS, 2)
-    send_polls(driver, [POLLS[0], *spare_polls, NEW_NODE_POLL])
-    assert driver.machine.membership.members.keys() >= {"node-1", "node-2"}
-    send_polls(driver, [*POLLS[:2], *spare_polls, NEW_NODE_POLL], 2)
-    assert driver.machine.membership.members.keys() == {"node-0", "node-1", "x", "y", "new"}
-
-
-def test_replaced_node_stays_until_it_has_left_the_quorum():
-    driver = create_driver()
-    driver.machine.grantors.adopt_quorum(Quorum(1, NODES))
-    send_polls(driver, [*POLLS[:2], NEW_NODE_POLL])
-    assert is_old_disk_awaited(driver)
-    driver.machine.grantors.adopt_quorum(Quorum(2, NODES[:2]))
-    send_polls(driver, [*POLLS[:2], NEW_NODE_POLL], 1)
-    assert not is_old_disk_awaited(driver)

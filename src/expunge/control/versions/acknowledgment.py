@@ -71,10 +71,6 @@ class GrantorTracker:
             old_names = tuple(sorted(list_member_sets(quorum)[0])) if is_change_applied(quorum) else ()
             self._save_record(GrantorsRecord(quorum.generation, names, old_names, self._record.lease_seconds))
 
-    def list_member_names(self) -> tuple[str, ...]:
-        """Return the members of the quorum, with those that an unfinished change has removed."""
-        return (*self._record.member_names, *self._record.old_member_names)
-
     def record_lease_seconds(self, request: PollGrantor) -> None:
         """A grantor gives no lease before this is committed. A lower value waits until its old grants have expired."""
         record = self._record
