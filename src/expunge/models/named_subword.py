@@ -131,7 +131,9 @@ class NamedSubwordFusion:
         accumulators["totals"] += sign * weights["totals"].ravel()
         feature_codes.add_decoded_rows(accumulators["weights"], accumulators["counts"], weights["codes"].ravel(), sign)
 
-    def merge_accumulators(self, accumulators: Accumulators, voter_count: int) -> ScoreFunction:
+    def merge_accumulators(
+        self, accumulators: Accumulators, voter_count: int, as_probability: bool = True
+    ) -> ScoreFunction:
         """A label that no record states has the score 0, so that it flags nothing."""
         weights, bias = np.zeros(self._shape, np.int16), np.full(self._shape[0], -MAX_LOGIT)
         for index, totals in enumerate(accumulators["totals"].reshape(-1, TOTAL_COUNT).tolist()):
@@ -141,4 +143,4 @@ class NamedSubwordFusion:
                 weights[index], bias[index] = merge_count_weighted_sums(
                     sums[0], sums[1], record_counts, totals[COUNT_UNITS], voter_count, self._shard_count
                 )
-        return partial(_evaluate_inputs, _interleave_weights(weights), SERVED_WEIGHT_SCALE, bias, True)
+        return partial(_evaluate_inputs, _interleave_weights(weights), SERVED_WEIGHT_SCALE, bias, as_probability)
