@@ -538,6 +538,31 @@ class PollErasureChanges(Request[ErasureChanges], frozen=True):
     nodes_digest: bytes = b""
 
 
+class FeedPosition(Message, frozen=True):
+    """A position in the list of status changes that a leader keeps in memory."""
+
+    leader_term: int
+    # The leader's clock at the start of its term. A term's number can repeat after a rollback of every disk.
+    start_time: float
+    index: int
+
+
+class FeedPage(Message, frozen=True):
+    # None if the leader lacks the changes at the requested position. `position` is then the end of its list.
+    statuses: list[ErasureStatus] | None
+    position: FeedPosition
+    is_truncated: bool
+    ledger_head: LedgerHead
+    # Every erasure through this sequence is purged, and has left the leader.
+    finished_sequence: int
+
+
+class ReadFeed(Request[FeedPage], frozen=True):
+    """Return one page of the status changes from `position` on. It is answered at once, and needs no commit."""
+
+    position: FeedPosition | None
+
+
 class Pin(Message, frozen=True):
     id: int
     snapshot: ShardSnapshot
