@@ -61,6 +61,18 @@ class Prediction(Struct, frozen=True):
     outputs: dict[str, LabelOutput] = {}
 
 
+class ItemResult(Struct, frozen=True, omit_defaults=True, gc=False):
+    """The result of one item of a request with `per_item=true`. Only an ingest suppresses or expires an item."""
+
+    status: Literal["accepted", "suppressed", "expired", "invalid"]
+    # Why the item is invalid, and in which field, if it concerns one.
+    reason: str | None = None
+    field: str | None = None
+
+
+ACCEPTED_ITEM = ItemResult("accepted")
+
+
 class IngestResult(Struct, frozen=True, omit_defaults=True):
     accepted: int
     suppressed: int
@@ -70,6 +82,8 @@ class IngestResult(Struct, frozen=True, omit_defaults=True):
     batch_number: int
     # Records that are dated before the retention cutoff. They do not count as accepted.
     expired: int = 0
+    # With `per_item=true`, in the order of the request's records.
+    items: list[ItemResult] | None = None
 
 
 class RecordKey(Struct, frozen=True, forbid_unknown_fields=True):
@@ -111,6 +125,15 @@ class ErasureInfo(Struct, frozen=True):
     matched_records: int | None
     unmatched_count: int | None
     requested_at: datetime | None = None
+
+
+class ErasureItemResults(Struct, frozen=True):
+    """The reply to an erasure with `per_item=true`. The lists are in the order of the request's."""
+
+    # It names the accepted items. None if there is none.
+    erasure: ErasureInfo | None
+    user_ids: list[ItemResult]
+    records: list[ItemResult]
 
 
 # A request of an erasure with this header is answered without the search for damaged spellings of its ids.

@@ -87,7 +87,7 @@ async def test_arrow_body_reserves_its_decoded_size(dictionary_size, monkeypatch
         if not has_started.is_set():
             has_started.set()
             await may_finish.wait()
-        return [IngestResult(len(tables[0]), 0, 0, 1)]
+        return [SimpleNamespace(result=IngestResult(len(tables[0]), 0, 0, 1))]
 
     async def receive_body():
         return {"type": "http.request", "body": encode_dictionary_body(dictionary_size)}

@@ -6,10 +6,11 @@ import functools
 import os
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from datetime import UTC, datetime
-from typing import Any, BinaryIO, Self
+from typing import Any, BinaryIO, Generic, NamedTuple, Self, TypeVar
 from urllib.parse import quote, urlencode
 
 import msgspec
+from msgspec.structs import replace
 
 from expunge.api import (
     ARROW_CONTENT_TYPE,
@@ -20,8 +21,10 @@ from expunge.api import (
     EnsembleList,
     EnsembleStatus,
     ErasureInfo,
+    ErasureItemResults,
     IngestResult,
     IngestRules,
+    ItemResult,
     Prediction,
     Promotion,
     QuorumStatus,
@@ -33,20 +36,23 @@ from expunge.api import (
 )
 from expunge.catalog import check_ensemble_name
 from expunge.client.bodies import (
+    ErasureItemBody,
     Id,
+    ItemEncoder,
     Record,
     RecordChunk,
     encode_erasure_body,
     encode_json,
     encode_prediction_body,
     encode_receipt_request,
+    encode_record,
     encode_record_chunks,
     encode_user_ids,
     encode_user_request,
     split_record_chunk,
 )
 from expunge.client.endpoints import parse_urls
-from expunge.client.gateways import Gateways
+from expunge.client.gateways import GatewayReply, Gateways
 from expunge.client.predictors import Predictors
 from expunge.client.session import JSON_HEADERS, HttpRequest, HttpSession, decode_reply
 from expunge.client.version_order import VersionOrder
@@ -74,7 +80,10 @@ from expunge.privacy.bodies import (
     UserReceipts,
 )
 
+View = TypeVar("View", bound="ErasureView")
+
 DEFAULT_TIMEOUT_SECONDS = 30.0
+PER_ITEM_QUERY = "?per_item=true"
 LONG_POLL_SECONDS = 10
 # While all long polls are in use, an erasure is polled at intervals that double between these.
 MIN_POLL_INTERVAL_SECONDS = 0.05
@@ -104,7 +113,17 @@ def sum_ingest_results(results: Sequence[IngestResult]) -> IngestResult:
         undated=sum(result.undated for result in results),
         batch_number=max((result.batch_number for result in results), default=0),
         expired=sum(result.expired for result in results),
+        items=[item for result in results for item in result.items or ()] or None,
     )
+
+
+def sum_item_results(results: Sequence[IngestResult], encoder: ItemEncoder) -> IngestResult:
+    total = sum_ingest_results(results)
+    return replace(total, items=encoder.merge_results(total.items or []))
+
+
+class _RawUserIds(msgspec.Struct):
+    user_ids: list[msgspec.Raw]
 
 
 class ErasureView:
@@ -127,6 +146,14 @@ class ErasureView:
 
     def __repr__(self) -> str:
         return f"{type(self).__name__}(id={self.id!r}, state={self.state!r})"
+
+
+class ErasedItems(NamedTuple, Generic[View]):
+    """The lists are in the order of the call's. `erasure` names the accepted items, and is None without any."""
+
+    erasure: View | None
+    user_ids: list[ItemResult]
+    records: list[ItemResult]
 
 
 class AsyncErasure(ErasureView):
@@ -220,13 +247,20 @@ class AsyncClient:
             [await self._ingest_chunk(chunk) for chunk in encode_record_chunks(records, verbatim_ids)]
         )
 
-    async def _ingest_chunk(self, chunk: RecordChunk) -> IngestResult:
+    async def ingest_items(self, records: Iterable[object], *, verbatim_ids: bool = False) -> IngestResult:
+        """Like `ingest`, but an invalid record raises nothing. The result's `items` has one entry for each record."""
+        encoder = ItemEncoder(encode_record)
+        chunks = encode_record_chunks(records, verbatim_ids, encoder.encode_item)
+        return sum_item_results([await self._ingest_chunk(chunk, PER_ITEM_QUERY) for chunk in chunks], encoder)
+
+    async def _ingest_chunk(self, chunk: RecordChunk, query: str = "") -> IngestResult:
+        request = HttpRequest("POST", f"/v1/records{query}", chunk.body)
         try:
-            reply = await self._gateways.call(HttpRequest("POST", "/v1/records", chunk.body), waits_for_capacity=True)
+            reply = await self._gateways.call(request, waits_for_capacity=True)
         except InvalidInputError as error:
             # A proxy may have a lower body limit than the gateway.
             if isinstance(error, RequestTooLargeError) and (halves := split_record_chunk(chunk)):
-                return sum_ingest_results([await self._ingest_chunk(half) for half in halves])
+                return sum_ingest_results([await self._ingest_chunk(half, query) for half in halves])
             if chunk.first_index == 0:
                 raise
             detail = f"indexes count from records[{chunk.first_index}]; the earlier records were stored"
@@ -254,12 +288,41 @@ class AsyncClient:
         """Erase `user_ids` and `records` (dicts with user_id and record_id), and return once the state is `wait`."""
         return await self._erase_encoded(encode_erasure_body(user_ids, records, verbatim_ids, requested_at), wait)
 
-    async def _erase_encoded(self, body: bytes, wait: ErasureState) -> AsyncErasure:
+    async def erase_items(
+        self,
+        user_ids: Iterable[object] = (),
+        records: Iterable[object] = (),
+        *,
+        wait: ErasureState = "acknowledged",
+        requested_at: datetime | None = None,
+        verbatim_ids: bool = False,
+    ) -> ErasedItems[AsyncErasure]:
+        """Like `erase`, but an invalid item raises nothing: the valid ones are erased, and each gets a result."""
+        return await self._erase_encoded_items(ErasureItemBody(user_ids, records, verbatim_ids, requested_at), wait)
+
+    async def _erase_encoded_items(self, body: ErasureItemBody, wait: ErasureState) -> ErasedItems[AsyncErasure]:
+        reply, base_url = await self._submit_erasure(body.data, wait, PER_ITEM_QUERY)
+        results = decode_reply(reply, ErasureItemResults)
+        erasure = await self._observe_erasure(results.erasure) if results.erasure else None
+        if erasure and decode_reply(reply, DeferredIdSearch).needs_id_search:
+            items = zip(msgspec.json.decode(body.data, type=_RawUserIds).user_ids, results.user_ids, strict=True)
+            user_ids = [msgspec.json.decode(item) for item, result in items if result.status == "accepted"]
+            await self._check_damaged_spellings(erasure.id, user_ids, base_url)
+        return ErasedItems(
+            erasure and await erasure.wait_until(wait),
+            body.users.merge_results(results.user_ids),
+            body.records.merge_results(results.records),
+        )
+
+    async def _submit_erasure(self, body: bytes, wait: ErasureState, query: str = "") -> GatewayReply:
         wait_seconds = LONG_POLL_SECONDS if get_state_index(wait) > 0 and self._gateways.can_start_long_poll else 0
         headers = {**JSON_HEADERS, "Prefer": f"respond-async, wait={wait_seconds}"}
-        request = HttpRequest("POST", "/v1/erasures", body, {**headers, DEFER_ID_SEARCH_HEADER: "true"})
-        reply, base_url = await self._gateways.call_hedged(request, wait_seconds=wait_seconds, waits_for_capacity=True)
-        erasure = await self._decode_erasure(reply)
+        request = HttpRequest("POST", f"/v1/erasures{query}", body, {**headers, DEFER_ID_SEARCH_HEADER: "true"})
+        return await self._gateways.call_hedged(request, wait_seconds=wait_seconds, waits_for_capacity=True)
+
+    async def _erase_encoded(self, body: bytes, wait: ErasureState) -> AsyncErasure:
+        reply, base_url = await self._submit_erasure(body, wait)
+        erasure = await self._observe_erasure(decode_reply(reply, ErasureInfo))
         if decode_reply(reply, DeferredIdSearch).needs_id_search:
             await self._check_damaged_spellings(erasure.id, msgspec.json.decode(body)["user_ids"], base_url)
         return await erasure.wait_until(wait)
@@ -281,12 +344,10 @@ class AsyncClient:
         query = f"?wait={wait}&timeout_seconds={LONG_POLL_SECONDS}" if wait else ""
         request = HttpRequest("GET", f"/v1/erasures/{quote(erasure_id, safe='')}{query}")
         wait_seconds = LONG_POLL_SECONDS if wait else 0
-        return await self._decode_erasure(
-            await self._gateways.call(request, wait_seconds=wait_seconds, waits_for_capacity=True)
-        )
+        reply = await self._gateways.call(request, wait_seconds=wait_seconds, waits_for_capacity=True)
+        return await self._observe_erasure(decode_reply(reply, ErasureInfo))
 
-    async def _decode_erasure(self, reply: bytes) -> AsyncErasure:
-        info = decode_reply(reply, ErasureInfo)
+    async def _observe_erasure(self, info: ErasureInfo) -> AsyncErasure:
         if info.first_clean_version is not None:
             await self._version_order.observe_version(info.first_clean_version)
         return AsyncErasure(self, info)

@@ -2,14 +2,14 @@
 
 import math
 import operator
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from datetime import datetime
 from typing import Any, NamedTuple, SupportsIndex
 from uuid import UUID
 
 import msgspec
 
-from expunge.api import MAX_ERASURE_IDS, MAX_INGEST_RECORDS
+from expunge.api import MAX_ERASURE_IDS, MAX_INGEST_RECORDS, ItemResult
 from expunge.errors import InvalidInputError
 
 INGEST_CHUNK_BYTES = 8 * 1024**2
@@ -102,6 +102,30 @@ def encode_prediction_body(
     return encode_json(fields | {"ensemble": ensemble}, " or ".join(fields))
 
 
+class ItemEncoder:
+    """Encodes the items of one list of a request with `per_item=true`. A `msgspec.Raw` is sent as it is."""
+
+    def __init__(self, encode_valid_item: Callable[[Any, int], bytes]) -> None:
+        self._encode_valid_item = encode_valid_item
+        self._errors: dict[int, ItemResult] = {}
+
+    def encode_item(self, item: object, index: int) -> bytes | msgspec.Raw:
+        """An item that has no JSON form is sent as null, which keeps the indexes, and which the gateway refuses."""
+        try:
+            return item if isinstance(item, msgspec.Raw) else self._encode_valid_item(item, index)
+        except InvalidInputError as error:
+            self._errors[index] = ItemResult("invalid", str(error))
+            return b"null"
+
+    def encode_items(self, items: Iterable[object], parameter_name: str) -> list[msgspec.Raw]:
+        check_collection(items, parameter_name)
+        return [msgspec.Raw(self.encode_item(item, index)) for index, item in enumerate(items)]
+
+    def merge_results(self, results: list[ItemResult]) -> list[ItemResult]:
+        """Return the gateway's `results`, with the reasons of the items that were sent as null."""
+        return [self._errors.get(index, result) for index, result in enumerate(results)] if self._errors else results
+
+
 def convert_user_ids(user_ids: Iterable[Id]) -> list[str]:
     check_collection(user_ids, "user_ids")
     values: list[Any] = list(user_ids)
@@ -131,17 +155,35 @@ def encode_receipt_request(
     )
 
 
+def convert_record_key(record: Record, index: int) -> dict[str, str]:
+    check_record(record, index)
+    return {name: convert_id(record.get(name), f"records[{index}].{name}") for name in ("user_id", "record_id")}
+
+
 def encode_erasure_body(
     user_ids: Iterable[Id], records: Iterable[Record], verbatim_ids: bool = False, requested_at: datetime | None = None
 ) -> bytes:
     ids = convert_user_ids(user_ids)
     check_collection(records, "records")
-    keys = []
-    for index, record in enumerate(records):
-        check_record(record, index)
-        keys.append(
-            {name: convert_id(record.get(name), f"records[{index}].{name}") for name in ("user_id", "record_id")}
-        )
+    keys = [convert_record_key(record, index) for index, record in enumerate(records)]
+    return _encode_erasure_lists(ids, keys, verbatim_ids, requested_at)
+
+
+class ErasureItemBody:
+    """The body of an erasure with `per_item=true`, and the encoders of its two lists."""
+
+    def __init__(
+        self, user_ids: Iterable[object], records: Iterable[object], verbatim_ids: bool, requested_at: datetime | None
+    ) -> None:
+        self.users = ItemEncoder(lambda item, index: encode_json(convert_id(item, f"user_ids[{index}]"), "user_ids"))
+        self.records = ItemEncoder(lambda item, index: encode_json(convert_record_key(item, index), "records"))
+        ids, keys = self.users.encode_items(user_ids, "user_ids"), self.records.encode_items(records, "records")
+        self.data = _encode_erasure_lists(ids, keys, verbatim_ids, requested_at)
+
+
+def _encode_erasure_lists(
+    ids: Sequence[object], keys: Sequence[object], verbatim_ids: bool, requested_at: datetime | None
+) -> bytes:
     id_count = len(ids) + len(keys)
     if not 1 <= id_count <= MAX_ERASURE_IDS:
         raise InvalidInputError(f"an erasure takes 1 to {MAX_ERASURE_IDS:,} user_ids and records, not {id_count:,}")
@@ -175,7 +217,11 @@ def split_record_chunk(chunk: RecordChunk) -> list[RecordChunk]:
     ]
 
 
-def encode_record_chunks(records: Iterable[Record], verbatim_ids: bool = False) -> Iterator[RecordChunk]:
+def encode_record_chunks(
+    records: Iterable[object],
+    verbatim_ids: bool = False,
+    encode: Callable[[Any, int], bytes | msgspec.Raw] = encode_record,
+) -> Iterator[RecordChunk]:
     """Yield bodies for POST /v1/records, reading `records` one chunk at a time."""
     check_collection(records, "records")
     first_index = 0
@@ -185,7 +231,7 @@ def encode_record_chunks(records: Iterable[Record], verbatim_ids: bool = False) 
         if len(encoded_records) == MAX_INGEST_RECORDS or size >= INGEST_CHUNK_BYTES:
             yield RecordChunk(first_index, encode_id_body({"records": encoded_records}, "records", verbatim_ids))
             first_index, size, encoded_records = index, 0, []
-        encoded_records.append(msgspec.Raw(encode_record(record, index)))
+        encoded_records.append(msgspec.Raw(encode(record, index)))
         size += len(encoded_records[-1])
     if encoded_records:
         yield RecordChunk(first_index, encode_id_body({"records": encoded_records}, "records", verbatim_ids))

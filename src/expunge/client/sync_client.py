@@ -12,16 +12,22 @@ from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 from expunge.api import IngestResult, Prediction
 from expunge.client.async_client import (
     DEFAULT_TIMEOUT_SECONDS,
+    PER_ITEM_QUERY,
     AsyncClient,
     AsyncErasure,
+    ErasedItems,
     ErasureView,
     sum_ingest_results,
+    sum_item_results,
 )
 from expunge.client.bodies import (
+    ErasureItemBody,
     Id,
+    ItemEncoder,
     Record,
     encode_erasure_body,
     encode_prediction_body,
+    encode_record,
     encode_record_chunks,
     encode_user_ids,
 )
@@ -183,6 +189,12 @@ class Client:
         """Store any number of `records` durably, in chunks. After an error, it is safe to send all of them again."""
         return sum_ingest_results([self._ingest_chunk(chunk) for chunk in encode_record_chunks(records, verbatim_ids)])
 
+    def ingest_items(self, records: Iterable[object], *, verbatim_ids: bool = False) -> IngestResult:
+        """Like `ingest`, but an invalid record raises nothing. The result's `items` has one entry for each record."""
+        encoder = ItemEncoder(encode_record)
+        chunks = encode_record_chunks(records, verbatim_ids, encoder.encode_item)
+        return sum_item_results([self._ingest_chunk(chunk, PER_ITEM_QUERY) for chunk in chunks], encoder)
+
     def erase(
         self,
         user_ids: Iterable[Id] = (),
@@ -196,6 +208,19 @@ class Client:
         return Erasure(
             self, self._erase_encoded(encode_erasure_body(user_ids, records, verbatim_ids, requested_at), wait)
         )
+
+    def erase_items(
+        self,
+        user_ids: Iterable[object] = (),
+        records: Iterable[object] = (),
+        *,
+        wait: ErasureState = "acknowledged",
+        requested_at: datetime | None = None,
+        verbatim_ids: bool = False,
+    ) -> ErasedItems[Erasure]:
+        """Like `erase`, but an invalid item raises nothing: the valid ones are erased, and each gets a result."""
+        items = self._erase_encoded_items(ErasureItemBody(user_ids, records, verbatim_ids, requested_at), wait)
+        return ErasedItems(Erasure(self, items.erasure) if items.erasure else None, items.user_ids, items.records)
 
     def get_erasure(self, erasure_id: str, *, wait: ErasureState | None = None) -> Erasure:
         """Return the current state of an erasure. With `wait`, first wait up to 10 s for that state."""
@@ -247,6 +272,7 @@ class Client:
     _predict_encoded = create_blocking_method(AsyncClient._predict_encoded)
     _ingest_chunk = create_blocking_method(AsyncClient._ingest_chunk)
     _erase_encoded = create_blocking_method(AsyncClient._erase_encoded)
+    _erase_encoded_items = create_blocking_method(AsyncClient._erase_encoded_items)
     _preview_encoded = create_blocking_method(AsyncClient._preview_encoded)
     _get_results_encoded = create_blocking_method(AsyncClient._get_results_encoded)
     _get_erasure = create_blocking_method(AsyncClient.get_erasure)

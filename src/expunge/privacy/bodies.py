@@ -216,6 +216,7 @@ class ErasureReport(Struct, frozen=True):
     # The current setting. Each erasure is judged by the one at its receipt.
     deadline_seconds: float
     erasure_count: int
+    # A user or a record counts once in the life of the cluster, for the first erasure that names it.
     id_count: int
     matched_records: int
     acknowledged: StageDurations
@@ -229,3 +230,5 @@ class ErasureReport(Struct, frozen=True):
     request_times: tuple[RequestTimes, ...] = ()
     # The erasures whose counts are lost. If there are any, `matched_records` is a lower bound.
     uncounted_erasure_count: int = 0
+    # The ids that an earlier erasure had named. Neither `id_count` nor `no_matches` counts them.
+    repeated_id_count: int = 0

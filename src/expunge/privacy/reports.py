@@ -1,7 +1,7 @@
 """The report on the erasures of a period."""
 
 import statistics
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from datetime import UTC, datetime
 
 from expunge.api import ClusterStatus, ShardStatus, convert_time
@@ -17,11 +17,18 @@ def create_report(
     audit_interval_seconds: float,
     unix_time: float,
     unpromoted_ensembles: Sequence[ClusterStatus] = (),
+    repeated_counts: Mapping[str, int] | None = None,
 ) -> ErasureReport:
-    """Summarize `statuses`, which are the distinct erasures of the period."""
+    """Summarize `statuses`, which are the distinct erasures of the period.
+
+    `repeated_counts` has, by erasure id, the number of its ids that an earlier erasure named. Those match no record.
+    """
     statuses = sorted(statuses, key=lambda status: status.received_at)
     misses, no_matches, request_times = [], [], []
+    repeated_id_count = 0
     for status in statuses:
+        repeated_count = repeated_counts.get(status.id, 0) if repeated_counts else 0
+        repeated_id_count += repeated_count
         waited_seconds = (status.late_acknowledged_at or status.acknowledged_at or unix_time) - status.received_at
         deadline_seconds = status.deadline_seconds or cluster.deadline_seconds
         received_at = datetime.fromtimestamp(status.received_at, UTC)
@@ -31,15 +38,15 @@ def create_report(
         if requested_at := convert_time(status.requested_at):
             purged_at = convert_time(status.purged_at)
             request_times.append(RequestTimes(status.id, requested_at, received_at, acknowledged_at, purged_at))
-        if status.unmatched_count and not status.has_partial_counts:
-            no_matches.append(NoMatch(status.id, received_at, status.id_count, status.unmatched_count))
+        if (unmatched_count := status.unmatched_count - repeated_count) > 0 and not status.has_partial_counts:
+            no_matches.append(NoMatch(status.id, received_at, status.id_count - repeated_count, unmatched_count))
     return ErasureReport(
         created_at=datetime.fromtimestamp(unix_time, UTC),
         since=since,
         until=until,
         deadline_seconds=cluster.deadline_seconds,
         erasure_count=len(statuses),
-        id_count=sum(status.id_count for status in statuses),
+        id_count=sum(status.id_count for status in statuses) - repeated_id_count,
         matched_records=sum(status.matched_records for status in statuses),
         acknowledged=_summarize_stage(
             [(item.received_at, item.late_acknowledged_at or item.acknowledged_at) for item in statuses], unix_time
@@ -57,6 +64,7 @@ def create_report(
         ],
         request_times=tuple(request_times),
         uncounted_erasure_count=sum(status.has_partial_counts for status in statuses),
+        repeated_id_count=repeated_id_count,
     )
 
 

@@ -35,6 +35,8 @@ class Contract:
     # Descriptions of the optional request headers, and of the statuses besides 200 whose body is `response`.
     headers: Mapping[str, str] = field(default_factory=dict)
     other_statuses: Mapping[int, str] = field(default_factory=dict)
+    # Alternatives to `response`, which the query selects.
+    other_responses: Sequence[Content] = ()
 
 
 @dataclass(frozen=True)
@@ -71,7 +73,7 @@ def create_document(operations: Mapping[str, Sequence[Operation]], server_urls: 
 
 def _describe_operation(operation: Operation, schemas: Json) -> Json:
     contract = operation.contract
-    content = _describe_content([contract.response] if contract.response else [], schemas)
+    content = _describe_content([contract.response, *contract.other_responses] if contract.response else [], schemas)
     descriptions = {200: "Success.", **contract.other_statuses}
     responses = {str(status): {"description": text, "content": content} for status, text in descriptions.items()}
     responses["default"] = {"description": _ERROR_DESCRIPTION, "content": _describe_content([ErrorBody], schemas)}

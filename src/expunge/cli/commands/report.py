@@ -26,6 +26,7 @@ def format_summary(report: ErasureReport) -> str:
     record_count = f"{report.matched_records:,}"
     if uncounted_count := report.uncounted_erasure_count:
         record_count = f"at least {record_count}, because the counts of {uncounted_count:,} erasure(s) are lost"
+    repeats = f", and {report.repeated_id_count:,} repeats of earlier ones" if report.repeated_id_count else ""
     stages = [
         (
             name,
@@ -43,7 +44,7 @@ def format_summary(report: ErasureReport) -> str:
     ]
     return (
         f"Erasures received from {format_time(report.since, 'the start')} to {end} (times are UTC)\n"
-        f"Erasures: {report.erasure_count:,}. Ids: {report.id_count:,}."
+        f"Erasures: {report.erasure_count:,}. Ids: {report.id_count:,}{repeats}."
         f" Records removed: {record_count}.\n\n"
         + format_table([("TIME UNTIL", "COUNT", "MEDIAN", "WORST", "PENDING", "OLDEST PENDING"), *stages])
     )

@@ -22,13 +22,16 @@ from expunge.data.records.pandas_indexes import UNNAMED_INDEX_COLUMN, list_range
 from expunge.data.records.request_groups import split_requests
 from expunge.data.records.schema import (
     ID_FIELDS,
+    PartitionedRecords,
     RecordChecks,
+    check_record_count,
     concatenate_records,
     create_undeclared_field_error,
     decode_field,
     get_record_schema,
     list_declared_extra_fields,
     list_undeclared_fields,
+    partition_records,
     validate_records,
 )
 from expunge.errors import InvalidInputError, OverloadedError, RequestTooLargeError
@@ -84,6 +87,13 @@ class ArrowBody:
 
     def decode_records(self) -> pa.Table:
         return self._validate_records(self._read_table())
+
+    def partition_records(self) -> PartitionedRecords:
+        """Each record gets a result, so the stream has the limit of a JSON body."""
+        table = self._read_table()
+        check_record_count(table.num_rows)
+        with _translate_arrow_errors():
+            return partition_records(table, self._ensemble, self._checks)
 
     @staticmethod
     def decode_bodies(bodies: "list[ArrowBody]") -> list[pa.Table]:

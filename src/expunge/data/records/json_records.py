@@ -1,7 +1,8 @@
 """Decodes the JSON body of `POST /v1/records`."""
 
 import re
-from itertools import accumulate
+from collections.abc import Iterator
+from itertools import accumulate, chain
 from operator import attrgetter
 from typing import Annotated, Literal
 
@@ -11,21 +12,24 @@ import pyarrow as pa
 from expunge.api import MAX_INGEST_RECORDS, MAX_REVISION
 from expunge.config import EnsembleConfig
 from expunge.data.records.extra_fields import reads_single_label
+from expunge.data.records.json_items import ItemBody, create_item_error
 from expunge.data.records.json_limits import check_value_count
 from expunge.data.records.json_strings import REPEATED_KEY_REASON, decode_replacing_surrogates, find_repeated_key
-from expunge.data.records.named_labels import LABELS_REASON
 from expunge.data.records.request_groups import split_requests
 from expunge.data.records.rounded_ids import ROUNDED_INTEGER_REASON, find_rounded_integers
 from expunge.data.records.schema import (
     ID_FIELDS,
     UNREAD_LABEL_REASON,
     InvalidRecordError,
+    PartitionedRecords,
     RecordChecks,
     UndeclaredFieldError,
+    check_record_count,
     create_undeclared_field_error,
     get_input_field,
     list_declared_extra_fields,
     list_undeclared_fields,
+    partition_records,
     validate_records,
 )
 from expunge.errors import InvalidInputError
@@ -49,19 +53,16 @@ class RecordsBody(msgspec.Struct, forbid_unknown_fields=True):
 
 
 _JSON_DECODER = msgspec.json.Decoder(RecordsBody)
-_RECORD_ERROR = re.compile(r"(?P<reason>.*) - at `\$\.records\[(?P<row>\d+)\]\.?(?P<field>\w*).*`", re.DOTALL)
+_RECORD_DECODER = msgspec.json.Decoder(JsonRecord)
+_RECORD_ERROR = re.compile(r"(?P<reason>.* - at `\$)\.records\[(?P<row>\d+)\](?P<path>.*`)", re.DOTALL)
 _EXTRA_TYPES = {"labels": pa.large_string(), "weight": pa.float64(), "features": pa.large_list(pa.float64())}
-_REASONS = {"label": "must be 0 or 1", "labels": LABELS_REASON}
-_FIELD_IN_REASON = re.compile(r"field `(\w+)`")
 
 
 def _translate_decode_error(error: Exception) -> InvalidInputError:
     match = _RECORD_ERROR.fullmatch(str(error))
     if match is None:
         return InvalidInputError(f"invalid request body: {error}")
-    named_field = _FIELD_IN_REASON.search(match["reason"])
-    field = match["field"] or (named_field[1] if named_field else "(record)")
-    return InvalidRecordError(int(match["row"]), field, _REASONS.get(field, match["reason"]))
+    return create_item_error(int(match["row"]), match["reason"] + match["path"])
 
 
 def decode_json_records(body: bytes, ensemble: EnsembleConfig) -> pa.Table:
@@ -75,16 +76,38 @@ def decode_json_bodies(bodies: list[bytes], ensemble: EnsembleConfig) -> list[pa
     if len({bool(request.verbatim_ids) for request in requests}) > 1:
         raise InvalidInputError("the bodies differ in verbatim_ids")
     records = [record for request in requests for record in request.records]
-    table = _validate_request(RecordsBody(records, requests[0].verbatim_ids), ensemble)
+    check_record_count(len(records))
     has_verbatim_ids = bool(requests[0].verbatim_ids)
+    checks = RecordChecks(has_verbatim_ids, is_ingest=True)
+    table = validate_records(_create_table(records, ensemble), ensemble, checks=checks)
     for request in () if has_verbatim_ids else requests:
-        _check_integer_ids(request)
+        for error in _iterate_rounded_integers(request.records):
+            raise error
     return split_requests(table, (len(request.records) for request in requests), has_verbatim_ids)
 
 
-def _decode_request(body: bytes, ensemble: EnsembleConfig) -> RecordsBody:
+def partition_json_records(data: bytes, ensemble: EnsembleConfig) -> PartitionedRecords:
+    """Like `decode_json_records`, but raise InvalidInputError only for a fault that belongs to no record."""
+    body = ItemBody(data, RecordsBody, ("records",), _get_max_value_count(ensemble))
+    check_record_count(len(body.lists["records"]))
+    items = body.decode_items("records", _RECORD_DECODER)
+    checks = RecordChecks(bool(body.options.verbatim_ids), is_ingest=True)
+    indexes, records = list(items.values), list(items.values.values())
+    rounded_integers = () if checks.verbatim_ids else _iterate_rounded_integers(records)
+    for error in chain(_iterate_undeclared_fields(records, ensemble), rounded_integers):
+        items.reject_item(indexes[error.row_index], error)
+    table, errors = partition_records(_create_table(list(items.values.values()), ensemble), ensemble, checks)
+    indexes = list(items.values)
+    return PartitionedRecords(table, items.errors | {indexes[row]: error for row, error in errors.items()})
+
+
+def _get_max_value_count(ensemble: EnsembleConfig) -> int:
     list_size = ensemble.feature_count + ensemble.extra_feature_count + len(ensemble.label_names)
-    check_value_count(body, MAX_INGEST_RECORDS * (len(JsonRecord.__struct_fields__) + list_size))
+    return MAX_INGEST_RECORDS * (len(JsonRecord.__struct_fields__) + list_size)
+
+
+def _decode_request(body: bytes, ensemble: EnsembleConfig) -> RecordsBody:
+    check_value_count(body, _get_max_value_count(ensemble))
     try:
         request = decode_replacing_surrogates(_JSON_DECODER.decode, body)
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
@@ -97,26 +120,24 @@ def _decode_request(body: bytes, ensemble: EnsembleConfig) -> RecordsBody:
         object_counts = accumulate(1 + (record.labels is not None) for record in request.records)
         row_index = next((index for index, count in enumerate(object_counts) if count > object_index), 0)
         raise InvalidRecordError(row_index, f"{key:.100}", REPEATED_KEY_REASON)
-    _check_declared_fields(request.records, ensemble)
+    for undeclared_error in _iterate_undeclared_fields(request.records, ensemble):
+        raise undeclared_error
     return request
 
 
-def _check_declared_fields(records: list[JsonRecord], ensemble: EnsembleConfig) -> None:
+def _iterate_undeclared_fields(records: list[JsonRecord], ensemble: EnsembleConfig) -> Iterator[InvalidRecordError]:
     for field in list_undeclared_fields(ensemble):
         for row_index, value in enumerate(map(attrgetter(field), records)):
             if value is not None:
-                raise create_undeclared_field_error(row_index, field, ensemble)
+                yield create_undeclared_field_error(row_index, field, ensemble)
     for row_index, record in enumerate(records if ensemble.label_names else ()):
         if record.labels is None and record.label is None:
-            raise InvalidRecordError(row_index, "labels", "is required, and is {} if no label is known")
+            yield InvalidRecordError(row_index, "labels", "is required, and is {} if no label is known")
         if record.labels is None and not reads_single_label(ensemble):
-            raise UndeclaredFieldError(row_index, "label", UNREAD_LABEL_REASON)
+            yield UndeclaredFieldError(row_index, "label", UNREAD_LABEL_REASON)
 
 
-def _validate_request(request: RecordsBody, ensemble: EnsembleConfig) -> pa.Table:
-    records, checks = request.records, RecordChecks(bool(request.verbatim_ids), is_ingest=True)
-    if len(records) > MAX_INGEST_RECORDS:
-        raise InvalidInputError(f"a request may have at most {MAX_INGEST_RECORDS} records, not {len(records)}")
+def _create_table(records: list[JsonRecord], ensemble: EnsembleConfig) -> pa.Table:
     field = get_input_field(ensemble)
     input_type = pa.large_list(pa.float64()) if ensemble.feature_count else pa.large_string()
     record_ids = [None if record.record_id is None else str(record.record_id) for record in records]
@@ -135,11 +156,11 @@ def _validate_request(request: RecordsBody, ensemble: EnsembleConfig) -> pa.Tabl
             values = [None if value is None else msgspec.json.encode(value) for value in values]
         if any(value is not None for value in values):
             columns[field] = pa.array(values, _EXTRA_TYPES[field])
-    return validate_records(pa.table(columns), ensemble, checks=checks)
+    return pa.table(columns)
 
 
-def _check_integer_ids(request: RecordsBody) -> None:
-    """Refuse what the conversion of integers to text hides."""
+def _iterate_rounded_integers(records: list[JsonRecord]) -> Iterator[InvalidRecordError]:
+    """Find what the conversion of integers to text hides."""
     for field in ID_FIELDS:
-        if row_indexes := find_rounded_integers(map(attrgetter(field), request.records)):
-            raise InvalidRecordError(row_indexes[0], field, ROUNDED_INTEGER_REASON)
+        for row_index in find_rounded_integers(map(attrgetter(field), records)) or ():
+            yield InvalidRecordError(row_index, field, ROUNDED_INTEGER_REASON)

@@ -42,6 +42,11 @@ def find_repeated_key(document: str | bytes) -> tuple[int, str] | None:
 
     The result starts with the index of that object, among all objects in the order of their closing braces.
     """
+    return next(((index, key) for index, key in enumerate(list_repeated_keys(document)) if key is not None), None)
+
+
+def list_repeated_keys(document: str | bytes) -> list[str | None]:
+    """Return a repeated key or None for each object of the valid JSON `document`, in the order of closing braces."""
     repeated_keys: list[str | None] = []
 
     def check_object(pairs: list[tuple[str, object]]) -> None:
@@ -49,7 +54,7 @@ def find_repeated_key(document: str | bytes) -> tuple[int, str] | None:
         repeated_keys.append(None if is_unique else Counter(key for key, _ in pairs).most_common(1)[0][0])
 
     json.loads(document, parse_int=str, parse_float=str, object_pairs_hook=check_object)
-    return next(((index, key) for index, key in enumerate(repeated_keys) if key is not None), None)
+    return repeated_keys
 
 
 def has_repeated_key(document: str | bytes) -> bool:

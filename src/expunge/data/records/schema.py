@@ -12,7 +12,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from expunge.api import MAX_REVISION, MAX_TEXT_BYTES
+from expunge.api import MAX_INGEST_RECORDS, MAX_REVISION, MAX_TEXT_BYTES
 from expunge.config import EnsembleConfig, IdType
 from expunge.data.kernels.columns import get_contiguous_array, get_microseconds, get_validity, is_string_column
 from expunge.data.records.column_types import UuidLayoutError, UuidOrderCheck, decode_column
@@ -94,6 +94,18 @@ class InvalidRecordError(InvalidInputError):
 
 class UndeclaredFieldError(InvalidRecordError):
     """No ensemble reads the field. A gateway then checks whether one has been created."""
+
+
+class PartitionedRecords(NamedTuple):
+    """The validated table of an input's valid records, and the first error of each other one by its index."""
+
+    table: pa.Table
+    errors: dict[int, InvalidRecordError]
+
+
+def check_record_count(record_count: int) -> None:
+    if record_count > MAX_INGEST_RECORDS:
+        raise InvalidInputError(f"a request may have at most {MAX_INGEST_RECORDS} records, not {record_count}")
 
 
 def get_input_field(ensemble: EnsembleConfig) -> str:
@@ -245,8 +257,18 @@ class _Converter:
     def raise_first_violation(self) -> None:
         if self.violations:
             rows, field, reason = min(self.violations, key=lambda violation: int(violation[0][0]))
-            error_type = UndeclaredFieldError if reason in self._undeclared_reasons else InvalidRecordError
-            raise error_type(self._first_row + int(rows[0]), field, reason)
+            raise self.create_error(int(rows[0]), field, reason)
+
+    def create_error(self, row: int, field: str, reason: str) -> InvalidRecordError:
+        error_type = UndeclaredFieldError if reason in self._undeclared_reasons else InvalidRecordError
+        return error_type(self._first_row + row, field, reason)
+
+    def list_invalid_rows(self) -> dict[int, tuple[str, str]]:
+        """Return the first invalid field of each invalid row, with the reason."""
+        invalid_rows = {
+            row: (field, reason) for rows, field, reason in reversed(self.violations) for row in rows.tolist()
+        }
+        return dict(sorted(invalid_rows.items()))
 
     def _check_correction_dates(self, is_correction: np.ndarray, dates: pa.ChunkedArray) -> None:
         field = DATE_SPELLING_COLUMN if DATE_SPELLING_COLUMN in self._table.schema.names else "created_at"
@@ -474,7 +496,14 @@ def find_invalid_rows(
     """Return the first invalid field of each invalid row, with the reason. A column of the wrong type still raises."""
     converter = _Converter(table, ensemble, 0, checks)
     converter.convert_table()
-    invalid_rows = {
-        row: (field, reason) for rows, field, reason in reversed(converter.violations) for row in rows.tolist()
-    }
-    return dict(sorted(invalid_rows.items()))
+    return converter.list_invalid_rows()
+
+
+def partition_records(table: pa.Table, ensemble: EnsembleConfig, checks: RecordChecks) -> PartitionedRecords:
+    """Like `validate_records`, but only a column of the wrong type raises."""
+    converter = _Converter(table, ensemble, 0, checks)
+    records = converter.convert_table()
+    errors = {row: converter.create_error(row, *violation) for row, violation in converter.list_invalid_rows().items()}
+    is_valid = np.ones(len(records), np.bool_)
+    is_valid[list(errors)] = False
+    return PartitionedRecords(records.filter(is_valid) if errors else records, errors)

@@ -2,7 +2,7 @@
 
 import contextlib
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -41,11 +41,14 @@ class ErasureTargets:
         return [] if self.is_verbatim else self.user_ids[: self.record_ids.count(None)]
 
 
-def normalize_targets(body: ErasureBody, ensemble: EnsembleConfig, received_time: float) -> ErasureTargets:
-    whole_users, keys, is_verbatim = body.user_ids or (), body.records or (), bool(body.verbatim_ids)
-    id_count = len(whole_users) + len(keys)
+def check_id_count(id_count: int) -> None:
     if not 0 < id_count <= MAX_ERASURE_IDS:
         raise InvalidInputError(f"user_ids and records must hold 1 to {MAX_ERASURE_IDS} items in all, not {id_count}")
+
+
+def normalize_targets(body: ErasureBody, ensemble: EnsembleConfig, received_time: float) -> ErasureTargets:
+    whole_users, keys, is_verbatim = body.user_ids or (), body.records or (), bool(body.verbatim_ids)
+    check_id_count(len(whole_users) + len(keys))
     user_ids = normalize_user_ids(whole_users, ensemble, "user_ids[{}]", is_verbatim)
     record_ids: list[str | None] = [None] * len(user_ids)
     if keys:
@@ -97,18 +100,37 @@ def normalize_json_ids(
 ) -> list[str]:
     """Return the canonical `values`. An error names the refused one as `path_format` with its index."""
     canonical_ids = _normalize_ids(values, id_type, is_verbatim, pattern)
-    if len(ids := list(filter(None, canonical_ids))) < len(values):
-        index = canonical_ids.index(None)
+    for index, reason in _iterate_errors(values, canonical_ids, id_type, is_verbatim, pattern):
+        raise InvalidInputError(f"{path_format.format(index)}: {reason}")
+    return list(filter(None, canonical_ids))
+
+
+def iterate_id_errors(
+    values: Sequence[str | int], id_type: IdType, is_verbatim: bool, pattern: str | None
+) -> Iterator[tuple[int, str]]:
+    """Yield an index and a reason for each error for which `normalize_json_ids` would refuse `values`."""
+    return _iterate_errors(values, _normalize_ids(values, id_type, is_verbatim, pattern), id_type, is_verbatim, pattern)
+
+
+def _iterate_errors(
+    values: Sequence[str | int],
+    canonical_ids: list[str | None],
+    id_type: IdType,
+    is_verbatim: bool,
+    pattern: str | None,
+) -> Iterator[tuple[int, str]]:
+    for index in () if all(canonical_ids) else (index for index, text in enumerate(canonical_ids) if text is None):
         try:
             normalize_id(values[index], id_type, is_verbatim=is_verbatim, pattern=pattern)
         except InvalidInputError as error:
-            raise InvalidInputError(f"{path_format.format(index)}: {error}") from None
-        raise InvariantError(f"{path_format.format(index)} is refused in a column, and accepted alone")
-    if not is_verbatim and int in set(map(type, values)) and (indexes := find_rounded_integers(values)):
-        raise InvalidInputError(f"{path_format.format(indexes[0])}: {ROUNDED_INTEGER_REASON}")
-    if not is_verbatim and len(ids) > 1 and (indexes := find_rounded_ids(pa.array(ids, pa.large_string()))):
-        raise InvalidInputError(f"{path_format.format(indexes[0])}: {ROUNDED_COLUMN_REASON}")
-    return ids
+            yield index, str(error)
+        else:
+            raise InvariantError(f"the id at {index=} is refused in a column, and accepted alone")
+    if not is_verbatim and int in set(map(type, values)):
+        yield from ((index, ROUNDED_INTEGER_REASON) for index in find_rounded_integers(values) or ())
+    if not is_verbatim and len(values) > 1:
+        indexes = find_rounded_ids(pa.array(canonical_ids, pa.large_string()))
+        yield from ((index, ROUNDED_COLUMN_REASON) for index in indexes)
 
 
 def create_requests(

@@ -4,11 +4,14 @@ import asyncio
 import contextlib
 from collections.abc import Awaitable, Callable
 from functools import partial
+from typing import NamedTuple, TypeVar
 
 import msgspec
+import numpy as np
 import pyarrow as pa
+from msgspec.structs import replace
 
-from expunge.api import ClusterStatus, IngestResult
+from expunge.api import ClusterStatus, IngestResult, ItemResult
 from expunge.catalog import Catalog, get_layouts
 from expunge.config import EnsembleConfig
 from expunge.control.ingest import MAX_BATCH_USER_COUNT
@@ -16,8 +19,14 @@ from expunge.data.objects.batches import EncodedBatch, encode_batch
 from expunge.data.records.arrow_records import ArrowBody
 from expunge.data.records.dates import UNSET_DATE_REASON, match_unset_dates
 from expunge.data.records.extra_fields import merge_record_fields
-from expunge.data.records.json_records import decode_json_bodies, decode_json_records
-from expunge.data.records.schema import InvalidRecordError, UndeclaredFieldError, concatenate_records
+from expunge.data.records.json_items import create_item_results
+from expunge.data.records.json_records import decode_json_bodies, decode_json_records, partition_json_records
+from expunge.data.records.schema import (
+    InvalidRecordError,
+    PartitionedRecords,
+    UndeclaredFieldError,
+    concatenate_records,
+)
 from expunge.errors import AttemptClosedError, ExpungeError, UnavailableError
 from expunge.formats import BATCH_GROUP, EPOCH_SHIFT, BatchObject, create_object_key
 from expunge.protocol import CommitBatch, GetClusterStatus, IngestAttempt, OpenIngest
@@ -25,6 +34,8 @@ from expunge.services.gateway.batch_placement import BatchPlacement
 from expunge.services.gateway.context import GatewayContext
 from expunge.services.gateway.group_decoder import GroupDecoder
 from expunge.services.gateway.grouping import GroupQueue
+
+Records = TypeVar("Records")
 
 GROUP_BYTES = 16 * 1024**2
 MAX_QUEUED_BYTES = 512 * 1024**2
@@ -42,6 +53,13 @@ MAX_UNRESERVED_EXPANSION = 2
 
 class _ExpandingBodyError(Exception):
     """The records of a small Arrow body are too large to be decoded on the event loop."""
+
+
+class StoredTable(NamedTuple):
+    result: IngestResult
+    # The indexes of the table's rows that the result does not count as accepted.
+    suppressed_rows: np.ndarray
+    expired_rows: np.ndarray
 
 
 class Ingestor:
@@ -74,7 +92,7 @@ class Ingestor:
     def _declare_fields(self, catalog: Catalog) -> None:
         self._declared_fields = merge_record_fields(self._context.ensemble, get_layouts(catalog.ensembles).values())
 
-    async def _decode_records(self, decode: Callable[[], Awaitable[pa.Table]]) -> pa.Table:
+    async def _decode_records(self, decode: Callable[[], Awaitable[Records]]) -> Records:
         """A field is refused only by a catalog with every ensemble that was created before the request."""
         known_fields = self._declared_fields
         try:
@@ -93,9 +111,14 @@ class Ingestor:
             self._has_retention = status.retention is not None
         return self._has_retention
 
+    async def _find_unset_dates(self, table: pa.Table) -> np.ndarray:
+        """Return the indexes of the rows whose date is refused because the cluster has retention."""
+        rows = np.flatnonzero(match_unset_dates(table["created_at"]))
+        return rows if len(rows) and await self.fetch_has_retention() else rows[:0]
+
     async def _check_unset_dates(self, table: pa.Table) -> None:
-        if (is_unset := match_unset_dates(table["created_at"])).any() and await self.fetch_has_retention():
-            raise InvalidRecordError(int(is_unset.argmax()), "created_at", UNSET_DATE_REASON)
+        if len(rows := await self._find_unset_dates(table)):
+            raise InvalidRecordError(int(rows[0]), "created_at", UNSET_DATE_REASON)
 
     async def ingest_json(self, body: bytes) -> IngestResult:
         if len(body) < MIN_THREAD_BYTES:
@@ -105,7 +128,7 @@ class Ingestor:
                 lambda: asyncio.to_thread(decode_json_records, body, self._declared_fields)
             )
         await self._check_unset_dates(table)
-        return await self.queue.submit_item(table, len(body) + REQUEST_OVERHEAD_BYTES)
+        return (await self.queue.submit_item(table, len(body) + REQUEST_OVERHEAD_BYTES)).result
 
     async def ingest_arrow(self, body: bytes, reserve_bytes: Callable[[int], Awaitable[object]]) -> IngestResult:
         """`reserve_bytes` gets the decoded size of a `body` that expands, before it is decoded."""
@@ -117,7 +140,7 @@ class Ingestor:
                 with contextlib.suppress(_ExpandingBodyError):
                     return await self.arrow_decoder.decode_body(body, len(body) + REQUEST_OVERHEAD_BYTES)
             stream = await asyncio.to_thread(ArrowBody, body, self._declared_fields)
-            if stream.decoded_bytes > max(MIN_THREAD_BYTES, MAX_UNRESERVED_EXPANSION * len(body), decoded_bytes):
+            if _is_expanding(stream, body) and stream.decoded_bytes > decoded_bytes:
                 await reserve_bytes(stream.decoded_bytes)
             decoded_bytes = stream.decoded_bytes
             return await asyncio.to_thread(stream.decode_records)
@@ -125,9 +148,43 @@ class Ingestor:
         table = await self._decode_records(decode_body)
         await self._check_unset_dates(table)
         if decoded_bytes < MIN_BULK_BYTES:
-            return await self.queue.submit_item(table, table.nbytes + REQUEST_OVERHEAD_BYTES)
-        (result,) = await self._ingest_tables([table], is_bulk=True)
-        return result
+            return (await self.queue.submit_item(table, table.nbytes + REQUEST_OVERHEAD_BYTES)).result
+        (stored,) = await self._ingest_tables([table], is_bulk=True)
+        return stored.result
+
+    async def ingest_items(
+        self, body: bytes, is_arrow: bool, reserve_bytes: Callable[[int], Awaitable[object]]
+    ) -> IngestResult:
+        """Store the valid records of `body`, and return a result for each record."""
+
+        async def partition_body() -> PartitionedRecords:
+            if not is_arrow:
+                return await asyncio.to_thread(partition_json_records, body, self._declared_fields)
+            stream = await asyncio.to_thread(ArrowBody, body, self._declared_fields)
+            if _is_expanding(stream, body):
+                await reserve_bytes(stream.decoded_bytes)
+            return await asyncio.to_thread(stream.partition_records)
+
+        known_fields = self._declared_fields
+        table, errors = await self._decode_records(partition_body)
+        has_undeclared_field = any(isinstance(error, UndeclaredFieldError) for error in errors.values())
+        if has_undeclared_field and await self.fetch_declared_fields() != known_fields:
+            table, errors = await partition_body()
+        item_count = table.num_rows + len(errors)
+        # The index in the request of each row of `table`.
+        indexes = np.delete(np.arange(item_count), list(errors))
+        if len(rows := await self._find_unset_dates(table)):
+            errors |= dict.fromkeys(indexes[rows].tolist(), InvalidRecordError(0, "created_at", UNSET_DATE_REASON))
+            table, indexes = table.take(np.delete(np.arange(table.num_rows), rows)), np.delete(indexes, rows)
+        stored = await self.queue.submit_item(table, table.nbytes + REQUEST_OVERHEAD_BYTES)
+        items = create_item_results(item_count, errors)
+        for item, rows in (
+            (ItemResult("suppressed"), stored.suppressed_rows),
+            (ItemResult("expired"), stored.expired_rows),
+        ):
+            for index in indexes[rows].tolist():
+                items[index] = item
+        return replace(stored.result, items=items)
 
     def _decode_small_arrow_bodies(self, bodies: list[bytes]) -> list[pa.Table]:
         streams = [ArrowBody(body, self._declared_fields) for body in bodies]
@@ -135,7 +192,7 @@ class Ingestor:
             raise _ExpandingBodyError
         return ArrowBody.decode_bodies(streams)
 
-    async def _ingest_tables(self, tables: list[pa.Table], is_bulk: bool = False) -> list[IngestResult]:
+    async def _ingest_tables(self, tables: list[pa.Table], is_bulk: bool = False) -> list[StoredTable]:
         # The data is a set, so a batch whose commit was not confirmed can be written again.
         for _ in range(MAX_ATTEMPTS):
             with contextlib.suppress(AttemptClosedError):
@@ -186,15 +243,20 @@ class Ingestor:
         return batch, BatchObject(reference, batch.index_size, batch.index_digest)
 
 
-def _split_results(tables: list[pa.Table], batch: EncodedBatch, batch_number: int) -> list[IngestResult]:
+def _is_expanding(stream: ArrowBody, body: bytes) -> bool:
+    return stream.decoded_bytes > max(MIN_THREAD_BYTES, MAX_UNRESERVED_EXPANSION * len(body))
+
+
+def _split_results(tables: list[pa.Table], batch: EncodedBatch, batch_number: int) -> list[StoredTable]:
     results, start = [], 0
     for table in tables:
         end = start + table.num_rows
         rows = batch.suppressed_rows[(batch.suppressed_rows >= start) & (batch.suppressed_rows < end)] - start
-        expired_count = int(batch.expired_rows.searchsorted(end) - batch.expired_rows.searchsorted(start))
-        accepted_count = table.num_rows - len(rows) - expired_count
+        expired_rows = batch.expired_rows[slice(*batch.expired_rows.searchsorted((start, end)))] - start
+        accepted_count = table.num_rows - len(rows) - len(expired_rows)
         dates = table["created_at"]
         undated_count = dates.null_count and dates.null_count - dates.take(rows).null_count
-        results.append(IngestResult(accepted_count, len(rows), undated_count, batch_number, expired_count))
+        result = IngestResult(accepted_count, len(rows), undated_count, batch_number, len(expired_rows))
+        results.append(StoredTable(result, rows, expired_rows))
         start = end
     return results

@@ -20,6 +20,7 @@ from starlette.responses import Response
 from expunge import api, protocol
 from expunge.data.records.arrow_records import encode_arrow_records
 from expunge.data.records.schema import concatenate_records, get_record_schema, select_record_columns
+from expunge.data.tombstones.history import count_repeated_tombstones
 from expunge.errors import InvalidInputError, NotFoundError
 from expunge.formats import ErasureStatus
 from expunge.privacy.bodies import (
@@ -227,7 +228,14 @@ class PrivacyRoutes:
         statuses = {item.id: item for item in all_statuses if start_time <= item.received_at < end_time}
         interval_seconds = context.settings.config.training.audit_interval_seconds
         arguments = (list(statuses.values()), query.since, query.until, cluster, interval_seconds, unix_time, others)
-        return create_json_response(await asyncio.to_thread(create_report, *arguments))
+        repeated_counts = await self._count_repeated_ids([status.sequence for status in statuses.values()])
+        return create_json_response(await asyncio.to_thread(create_report, *arguments, repeated_counts))
+
+    async def _count_repeated_ids(self, sequences: list[int]) -> dict[str, int]:
+        if not sequences:
+            return {}
+        tombstones = await self._issuer.read_tombstones()
+        return await asyncio.to_thread(count_repeated_tombstones, tombstones, min(sequences) - 1, max(sequences))
 
     async def _fetch_status(self, ensemble_name: str | None) -> api.ClusterStatus:
         data = await self._context.leader.call(protocol.GetClusterStatus(ensemble_name))

@@ -7,7 +7,7 @@ import math
 import re
 import time
 from functools import partial
-from typing import Annotated
+from typing import Annotated, Any
 
 from msgspec import Meta, Struct
 from msgspec.structs import asdict
@@ -30,6 +30,7 @@ from expunge.services.gateway.ensemble_routes import (
     EnsembleRoutes,
     fetch_requested_shard,
 )
+from expunge.services.gateway.erasure_items import ErasureItems, separate_erasure_items
 from expunge.services.gateway.erasure_requests import ErasureTargets, normalize_targets
 from expunge.services.gateway.erasures import ErasureService
 from expunge.services.gateway.http import (
@@ -69,6 +70,11 @@ class ErasureQuery(Struct, forbid_unknown_fields=True):
     timeout_seconds: Annotated[float, Meta(ge=0, le=30)] = 30
 
 
+class ItemQuery(Struct):
+    # Apply the valid items, and answer for each, where one invalid item would refuse the request.
+    per_item: bool = False
+
+
 class NodeQuery(Struct):
     # The removal is refused if the node has another disk than this `disk_id` of its status.
     disk_id: str | None = None
@@ -77,6 +83,8 @@ class NodeQuery(Struct):
 _ERASURE_CONTRACT = Contract(
     api.ErasureInfo,
     [api.ErasureBody],
+    ItemQuery,
+    other_responses=[api.ErasureItemResults],
     headers={
         "Prefer": "`respond-async`, optionally with `wait=SECONDS`, allows the answer 202.",
         api.DEFER_ID_SEARCH_HEADER: "Leaves the search for damaged ids to the caller, if `needs_id_search` is true.",
@@ -86,8 +94,13 @@ _ERASURE_CONTRACT = Contract(
 _INGEST_CONTRACT = Contract(
     api.IngestResult,
     [RecordsBody, api.ARROW_CONTENT_TYPE],
+    ItemQuery,
     headers={PROBE_LEADER_HEADER: f"For a proxy: gives 503 if no leader answers in {PROBE_LEADER_TIMEOUT_SECONDS} s."},
 )
+
+
+def _answers_per_item(request: Request) -> bool:
+    return bool(request.scope.get("query_string")) and decode_query(request, ItemQuery).per_item
 
 
 class CoreRoutes:
@@ -161,11 +174,17 @@ class CoreRoutes:
         """Erase users or records. 200 is the acknowledgment."""
         received_time = time.monotonic()
         body = await read_body(request, api.MAX_JSON_BODY_BYTES)
+        ensemble, per_item = self._context.ensemble, _answers_per_item(request)
 
-        def decode_targets() -> ErasureTargets:
-            return normalize_targets(decode_body(body, api.ErasureBody), self._context.ensemble, received_time)
+        def decode_targets() -> tuple[ErasureTargets | None, ErasureItems | None]:
+            items = separate_erasure_items(body, ensemble) if per_item else None
+            valid_body = items.valid_body if items else decode_body(body, api.ErasureBody)
+            return normalize_targets(valid_body, ensemble, received_time) if valid_body else None, items
 
-        targets = decode_targets() if len(body) < MIN_THREAD_BYTES else await asyncio.to_thread(decode_targets)
+        targets, items = decode_targets() if len(body) < MIN_THREAD_BYTES else await asyncio.to_thread(decode_targets)
+        if targets is None:
+            assert items is not None
+            return create_json_response(items.create_reply(None))
         preferences, timeout_seconds = ",".join(request.headers.getlist("prefer")).lower(), None
         if _PREFERRED_ASYNC.search(preferences):
             match = _PREFERRED_WAIT.search(preferences)
@@ -179,9 +198,9 @@ class CoreRoutes:
         finally:
             search_check.cancel()
         info = create_erasure_info(status)
-        reply: object = info
+        reply: Any = items.create_reply(info) if items else info
         if needs_search and api.DEFER_ID_SEARCH_HEADER in request.headers:
-            reply = asdict(info) | asdict(api.DeferredIdSearch(needs_id_search=True))
+            reply = asdict(reply) | asdict(api.DeferredIdSearch(needs_id_search=True))
         elif needs_search:
             reply_time = math.inf if timeout_seconds is None else received_time + ASYNC_REPLY_SECONDS
             await self.damaged_ids.check_erasure(status.id, user_ids, reply_time - time.monotonic())
@@ -207,7 +226,10 @@ class CoreRoutes:
             if PROBE_LEADER_HEADER in request.headers:
                 await self._context.leader.call(protocol.ProbeLeader(), PROBE_LEADER_TIMEOUT_SECONDS)
             ingestor, reserve_bytes = self.ingestor, reservation.reserve_bytes
-            result = await (ingestor.ingest_arrow(body, reserve_bytes) if is_arrow else ingestor.ingest_json(body))
+            if _answers_per_item(request):
+                result = await ingestor.ingest_items(body, is_arrow, reserve_bytes)
+            else:
+                result = await (ingestor.ingest_arrow(body, reserve_bytes) if is_arrow else ingestor.ingest_json(body))
         return create_json_response(result)
 
     async def get_ingest_rules(self, request: Request) -> Response:
