@@ -21,6 +21,8 @@ from faults.records import TOKEN_PATTERN
 _TOKEN_EXPRESSION = re.compile(TOKEN_PATTERN)
 BUFFER_POOL_NAME = "the buffer pool"
 _DELTA_MAGIC = b"EXPDELTA"
+_ZSTD_MAGIC = b"\x28\xb5\x2f\xfd"
+_MAX_FRAME_BYTES = 1 << 26
 # By array name, the type that spans one feature, and whether the array belongs to a model or else to a checkpoint.
 _WEIGHT_ARRAYS = {"weights": ("<i2", True), "codes": ("u1", True), "parameters": ("<u8", False), "rows": ("<u4", False)}
 _NO_INDEXES = np.empty(0, np.int64)
@@ -54,16 +56,30 @@ def read_assembled_file(path: Path) -> bytes:
 
 
 def decode_file(data: bytes) -> FileContents:
-    """A file that is torn or damaged is searched as raw bytes only."""
+    """A file that is torn or damaged, or a base with holes, is searched as raw bytes and as zstd frames."""
     contents = FileContents(_find_tokens(data))
     with contextlib.suppress(ValueError, LookupError, OSError, pa.ArrowException):
         if data[:4] == b"PAR1":
             for column in pq.ParquetFile(pa.BufferReader(data)).read(use_threads=False).columns:
                 if pa.types.is_string(column.type) or pa.types.is_large_string(column.type):
                     contents.tokens.update(_find_tokens(" ".join(column.drop_null().to_pylist()).encode()))
-        elif data[8:10] == b'{"' or data.startswith(_DELTA_MAGIC):
+            return contents
+        if data[8:10] == b'{"' or data.startswith(_DELTA_MAGIC):
             return _decode_pack(memoryview(data), contents.tokens)
+    for match in re.finditer(re.escape(_ZSTD_MAGIC), data):
+        contents.tokens.update(_find_tokens(_decompress_frame(memoryview(data)[match.start() :])))
     return contents
+
+
+def _decompress_frame(data: memoryview) -> bytes:
+    """Return the contents of the zstd frame at the start of `data`, or nothing if it is damaged."""
+    with contextlib.suppress(OSError, IndexError, pa.ArrowException):
+        # RFC 8878, 3.1.1.1. A read past the frame's size would fail on the bytes that follow it.
+        size_flag, is_single_segment = data[4] >> 6, data[4] >> 5 & 1
+        size_bytes = data[6 - is_single_segment :][: 1 << size_flag]
+        size = int.from_bytes(size_bytes, "little") + 256 * (size_flag == 1)
+        return pa.CompressedInputStream(pa.BufferReader(data), "zstd").read(min(size, _MAX_FRAME_BYTES))
+    return b""
 
 
 def _find_tokens(data: bytes) -> set[str]:

@@ -1,6 +1,11 @@
-"""The disk search reports exactly the weights that a file holds."""
+"""The disk search reports exactly the weights and the ids that a file holds."""
+
+import io
 
 import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
 
 from expunge.models.weights import encode_weights
 from expunge.training.state_delta import DeltaEncoder, copy_state
@@ -28,3 +33,13 @@ def test_pack_yields_the_weights_of_every_checkpoint_before_a_torn_one() -> None
         pack += encode_weights(state) if is_full else delta
         expected.update(indexes)
         assert decode_file(pack + pack[:20]).checkpoint_weights.tolist() == sorted(expected)
+
+
+@pytest.mark.parametrize("user_count", [12, 300, 20_000])
+def test_compressed_ids_are_found_in_a_segment_without_its_footer(user_count) -> None:
+    generator = np.random.default_rng(0)
+    user_ids = [f"cnryu{number:010x}" for number in generator.integers(1 << 40, size=user_count)]
+    pq.write_table(pa.table({"user_id": user_ids}), buffer := io.BytesIO(), compression="zstd", write_statistics=False)
+    data = buffer.getvalue()[:-8]
+    assert user_ids[5].encode() not in data
+    assert decode_file(data).tokens == set(user_ids)
