@@ -153,7 +153,8 @@ class Checker:
         for fault in self.events["fault"]:
             if fault["start"] < event["end"] and event["start"] < fault["end"]:
                 target = fault["fault"].split()[1]
-                return target == "cluster" or (target in ("node", "predictor") and event["node"] in fault["nodes"])
+                is_impaired = target in ("node", "network", "predictor") and event["node"] in fault["nodes"]
+                return target == "cluster" or is_impaired
         return False
 
     def _compute_superseded_times(self, times: np.ndarray) -> np.ndarray:

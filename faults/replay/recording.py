@@ -5,6 +5,8 @@ import contextlib
 import random
 import signal
 import sqlite3
+import subprocess
+import sys
 import time
 import tomllib
 from dataclasses import dataclass
@@ -14,15 +16,19 @@ import msgspec
 import psutil
 
 from expunge import AsyncClient
+from expunge.config import PORTS_PER_NODE
 from expunge.formats import LedgerEntry
 from expunge.storage.ledger.client import ENTRY_PREFIX
 from faults.cluster import get_process_label, signal_processes
 from faults.disk_search import DiskSearcher, decode_file
 from faults.history import RECOVERY_TIMEOUT_SECONDS
+from faults.namespaces import enter_private_namespaces
 from faults.replay.clients import FIRST_MAX_AGE_DAYS, SECOND_MAX_AGE_DAYS, Clients
 from faults.replay.events import EventLog
 from tests.support.garage import Garage, run_garage
 from tests.support.machines import MachineCluster
+
+_FIRST_GROUP_ID = 60_000
 
 
 @dataclass(frozen=True)
@@ -35,7 +41,10 @@ class Options:
     ensembles: tuple[Path, ...] = ()
     """Files for `expunge ensemble create`. Each is built under load, and the ensembles are promoted in turn."""
     targets: tuple[str, ...] = ()
-    """The roles to kill or freeze, or `node`, or `cluster`. By default, every role that a node runs, and those two."""
+    """The roles to kill or freeze, or `node`, or `cluster`. By default, every role that a node runs, and those two.
+
+    `network` cuts a node off from its peers, in one direction or both. It needs root and nft.
+    """
     initial_record_count: int = 3000
     records_per_second: float = 100
     erasures_per_second: float = 5
@@ -94,8 +103,13 @@ class Recording:
             roles = self._list_roles(name)
             target = self._random.choice(self._options.targets or [*sorted(roles), "node", "node", "node", "cluster"])
             action, seconds = self._random.choice(["kill", "freeze"]), self._random.choice([0.7, 2, 7, 12])
+            if target == "network":
+                action, seconds = self._random.choice(["isolate", "drop_incoming", "drop_outgoing"]), seconds + 3
             names = list(self._cluster.nodes) if target == "cluster" else [name]
             async with self._record_fault(f"{action} {target}", names, leader):
+                if target == "network":
+                    await self._partition_node(name, action, seconds)
+                    continue
                 if action == "kill" and target not in roles:
                     await asyncio.to_thread(self._cluster.kill_nodes, *names)
                     await asyncio.sleep(seconds)
@@ -105,6 +119,19 @@ class Recording:
                 signal_processes(processes, signal.SIGKILL if action == "kill" else signal.SIGSTOP)
                 await asyncio.sleep(seconds)
                 signal_processes(processes, signal.SIGCONT)
+
+    async def _partition_node(self, name: str, action: str, seconds: float) -> None:
+        """Drop what a node sends to a peer's ports. All have one address, so the user group identifies the sender."""
+        peer_names, rules = [item for item in self._cluster.nodes if item != name], []
+        links = [(peer, name) for peer in peer_names if action != "drop_outgoing"]
+        links += [(name, peer) for peer in peer_names if action != "drop_incoming"]
+        for sender, receiver in links:
+            group_id, port = self._cluster.user_group_ids[sender], self._cluster.nodes[receiver].base_port
+            rules.append(f"meta skgid {group_id} tcp dport {port}-{port + PORTS_PER_NODE - 1} drop;")
+        chain = f"chain output {{ type filter hook output priority 0; {' '.join(rules)} }};"
+        subprocess.run(["nft", f"table ip partition {{ {chain} }}"], check=True)
+        await asyncio.sleep(seconds)
+        subprocess.run(["nft", "delete table ip partition"], check=True)
 
     async def _lower_retention(self) -> None:
         for name in self._cluster.nodes:
@@ -190,6 +217,10 @@ def record_history(directory: Path, options: Options) -> None:
     async def run_recording() -> None:
         await Recording(directory, options, cluster, garage).record_history()
 
+    if has_partitions := "network" in options.targets:
+        if not enter_private_namespaces():
+            sys.exit("the target network needs root, ip and nft")
+        subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     (directory / "cluster" / "archive").mkdir(parents=True)
     with contextlib.ExitStack() as stack:
         garage = stack.enter_context(run_garage(directory / "garage")) if options.s3 else None
@@ -199,5 +230,7 @@ def record_history(directory: Path, options: Options) -> None:
             tables += f"[cluster.s3]\n{keys}[cluster.ledger_archive]\n{keys}"
         cluster_keys, names = 'object_store = "s3"' if garage else "", "abcdefg"[: options.node_count]
         cluster = stack.enter_context(MachineCluster(directory / "cluster", cluster_keys, tables, node_names=names))
+        if has_partitions:
+            cluster.user_group_ids = {name: _FIRST_GROUP_ID + index for index, name in enumerate(names)}
         cluster.start_nodes()
         asyncio.run(run_recording())

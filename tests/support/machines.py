@@ -57,6 +57,8 @@ class MachineCluster:
             for index, name in enumerate(node_names)
         }
         self.supervisors: dict[str, subprocess.Popen] = {}
+        # By node name, the user group of its processes, by which a packet filter can select their sockets.
+        self.user_group_ids: dict[str, int] = {}
         self._group = self._resources.enter_context(ProcessGroup())
         self._cluster_keys, self._extra_tables = cluster_keys, extra_tables
         get_json_output("init-secrets", "--output", directory / "secrets.json", environment=self._get_environment())
@@ -92,6 +94,7 @@ class MachineCluster:
                     stdout=journal,
                     stderr=journal,
                     process_group=self._group.id,
+                    group=self.user_group_ids.get(name),
                 )
 
     def list_node_arguments(self, name: str) -> list[str]:
