@@ -2,6 +2,39 @@
 
 A wrong fault test must be replaced by one as strict. A model that wrote none of these changes compared them with their originals.
 
+## Release 0.8.0, twenty files again
+
+The review up to d8972ce4 had matched the tests of deleted files mostly by their names. A second model compared the bodies with those at 251309f7, and ran the assertions that had no
+successor against the new code. **One of them failed: a restore from a bucket ignored an unmounted archive, and lost an erasure.** Paths are below `tests/`.
+
+| File at 251309f7 | Verdict |
+|---|---|
+| `cluster/test_quorum_keeper.py` | Renamed to `test_quorum_synchronizer.py`. Three tests of founding members and of `JoinRestoredCluster` became one over 60 combinations, and an expected failure must now pass. The assertions on the owner of an archive moved to `identity/test_starts.py`. **Weaker by design:** a command no longer refuses two majorities with one id, but selects the higher incarnation or its own. Before either has had a leader, a node adopts a disjoint record of a higher generation from a non-member; only the cluster id separates those two. |
+| `cluster/test_bucket_binding.py` | Replaced by `test_bucket_prefix.py` and `identity/test_directories.py`. The tests of a prefix that depends on a path, and of `adopt-prefix`, went with those rules. A copy of a 0.1.0 *node* at other addresses had no successor. **Restored**, and it passes. |
+| `cluster/test_directory_location.py` | Stricter in `identity/test_directories.py`: the clone's expected failure must pass, and a new host name needs `--moved`. |
+| `cluster/test_restore_after_losses.py` | As strict. Where `"none"` disabled the archive, the test now deletes it or rolls it back. |
+| `cluster/test_restore.py` | As strict, apart from the accepted changes below: no checkpoints in a backup, no `--allow-two-ledgers`, and a range of versions. It gains the refusal of an empty archive directory. |
+| `cluster/test_archive_location.py` | Stricter: `"none"` is refused, and every node must set the location. |
+| `system/test_copy_isolation.py` | A rehearsal beside a rollback, and a replacement at its path: `test_original_and_its_replacement_ignore_a_copy`, which needs no flag for the second rollback. Old disks of a replaced cluster: `test_replacement_fences_its_running_original` and `test_every_state_of_a_replaced_cluster_...`. The clone: `identity/test_directories.py`. |
+| `system/test_unnamed_archives.py` | Only old releases have such archives. Both choices are in `identity/test_old_archives.py`, on real archives but without processes. |
+| `system/test_upload_endpoint_check.py`, `test_bucket_confirmation_without_reports.py`, `test_unconfirmed_bucket.py` | Stricter in `test_bucket_move.py`: the same faults are three of the four cases of `..._while_no_peer_answers`, which requires the reason of the 503. The slow bucket delays each write by 3 s. |
+| `system/test_undecided_bucket_probe.py`, `test_outdated_bucket_confirmation.py` | The two cases of `test_other_store_uploads_for_a_node_whose_probe_has_no_result`. Both now also require the node's exit. |
+| `system/test_storage_identity_gaps.py` | The two deleted tests are `test_empty_volume_applies_no_erasure_of_a_copy_at_its_path` and `test_only_archive_is_continued_in_place[0.3.0]`, without processes. The link's test accepted two outcomes, and now one. |
+| `system/test_cluster_identity.py` | **Weaker.** The port of `adopt-prefix` to `restore --replace` dropped the step with an unmounted archive. With that step the test fails: the restore succeeds, and a purged user can be ingested again. **Restored** with the fix. The other changes add declarations. |
+| `system/test_unfinished_id_search.py` | Stricter: 503 in place of 200 with a flag. The two tests of the SDK's later search became one, because `erase` no longer returns before it. |
+| `system/test_client_scopes_and_limits.py` | One test went with its route. The slow search now depends on a stored id with a `+`, and nothing showed that any search was still slow. The test **now asserts** that. |
+| `system/test_record_histories.py` | As strict. A correction states its date, the seeds are unchanged, and a retry on `ensemble_busy` is gone. |
+| `system/test_restore_with_late_survivor.py` | Only an upgraded cluster can still have two prefixes. That refusal is **restored** in `test_bucket_prefix.py`, and passes. |
+| `system/test_ledger_archive_recovery.py` | As strict. A copy is declared, and still must not get the first copy's erasure. |
+
+| Other change | Verdict |
+|---|---|
+| d8972ce4 to 8225ec9d | As strict. The first seed that finds `no_lease_check` may report P6, and a new case requires P2 of a later seed. |
+| 5f91a0f4, the base in a bucket | **Weaker:** no test restored the base of an *unpromoted* ensemble. The test now demotes it before the loss, and promotes it after the restore to compare the scores. The 409 that failed the test is deliberate and outside P4, but only the upgrade notes mentioned it. [The guide](../../docs/guides/ensembles.md#compare) now does. |
+| The group `agent`, `--padding-bytes`, and overlays in `faults/` | They excuse nothing and change no draw. But a base with holes was searched only as raw bytes, and a segment's ids are compressed, so ids that a purge left there were invisible. The search now decompresses each zstd frame of a file that it cannot parse. |
+| The three corrections of `faults/replay/checking.py` | Right. The first decides from each ingest's own reply whether the new cutoff applied, and the second from the order of the requests. Neither adds a candidate model. The checker still accepts any of the last 400 prefixes for a voter that is not settled, so it shows P7 only by exports and at the end. |
+| a81243d5, replaced volumes | As strict. The three deleted tests were of the rule that is gone, and a node with a new name is now a case that must replace nothing. The seat still changes hands only by the timeout. |
+
 ## Release 0.8.0, from 8225ec9d to 0910fc5a
 
 The review read each hunk that changes or removes a line in `faults/` and `tests/`, except in `tests/{models,cli,data,benchmarks,fuzzing}/` and most of `tests/files/`. It ran no test against its earlier version.

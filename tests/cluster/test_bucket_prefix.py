@@ -128,6 +128,19 @@ def test_old_node_does_not_take_a_prefix_that_other_machines_own(directories, ow
     directories.check_refusal("belongs to the cluster at", "a", "abc")
 
 
+def test_copy_of_a_node_of_the_first_release_does_not_take_its_prefix_at_other_addresses(directories, monkeypatch):
+    directories.create_old_directory("a", "abc", FINGERPRINT, has_owner=False)
+    for name in "abc":
+        monkeypatch.setitem(PORTS, name, PORTS[name] + 1000)
+    directories.check_refusal("--moved", "a", "abc")
+
+
+def test_survivor_is_refused_after_its_replacements_have_chosen_another_prefix(directories):
+    directories.create_old_directory("c", "cab")
+    assert directories.start_directory("d", "dec", 'migrated_bucket_prefix = "none"', is_restoring=True) == NEW_NAME
+    directories.check_refusal(f"continues {NEW_NAME}", "c", "cde", is_restoring=True)
+
+
 def test_empty_disks_take_the_only_old_prefix_at_their_addresses(directories):
     directories.create_old_directory("lost", "abc")
     assert directories.start_directory("copy", "abc", 'id = "test"') == f"{FINGERPRINT}_test"

@@ -120,6 +120,7 @@ def test_base_returns_from_the_bucket_after_the_loss_of_every_disk(tmp_path, moc
             # A predictor may refuse an unpromoted ensemble whose latest version it is still loading.
             client.promote_ensemble("pretrained")
             scores = client.predict(["text"]).scores
+            client.promote_ensemble("default")  # The restore must also find the base of an unpromoted ensemble.
         shutil.rmtree(source)
         nodes.wipe_nodes("c")
         nodes.start_nodes("c", "c", "--restore")
@@ -128,7 +129,9 @@ def test_base_returns_from_the_bucket_after_the_loss_of_every_disk(tmp_path, moc
         nodes.stop_nodes("c")
         nodes.start_nodes("c", "c")
         with nodes.create_client() as client:
-            client.wait_until_settled(WAIT_SECONDS)
+            client.wait_until_built("pretrained", WAIT_SECONDS)
+            client.wait_until_settled(WAIT_SECONDS, ensemble="pretrained")
+            client.promote_ensemble("pretrained")
             prediction = client.predict(["text"])
             assert (prediction.ensemble, prediction.scores) == ("pretrained", scores)
 

@@ -48,9 +48,10 @@ async def test_slow_id_search_does_not_keep_other_erasures_in_the_client(start_c
             async with asyncio.timeout(SUBMISSION_TIMEOUT_SECONDS):
                 while (erasure_count := (await client.get_erasure_report()).erasure_count) < ERASURE_COUNT:
                     await asyncio.sleep(0.5)
+        has_pending_search = not calls.done()
         reads_resumed.set()
         await calls
-    assert erasure_count == ERASURE_COUNT
+    assert (erasure_count, has_pending_search) == (ERASURE_COUNT, True)
 
 
 def test_import_with_wait_and_ingest_token_succeeds_or_stores_nothing(start_cluster, tmp_path):
