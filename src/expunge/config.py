@@ -350,7 +350,7 @@ S3_CREDENTIAL_SOURCES = (
 class ClusterConfig(Section, frozen=True):
     """Where the cluster runs. `expunge up` fills `nodes` and `metadata` from its flags."""
 
-    # Every machine of the cluster. `expunge up` fills this from its flags.
+    # Every machine of the cluster, unless `seeds` is set. `expunge up` fills this from its flags.
     nodes: tuple[NodeConfig, ...] = ()
     # The metadata store. SQLite works on one machine only, and is the default of `expunge up`.
     metadata: Literal["sqlite", "etcd"] = "etcd"
@@ -386,6 +386,9 @@ class ClusterConfig(Section, frozen=True):
     # `remove-node`. It is off because P8 then relies on this statement (journal/decisions/automatic-replacement.md).
     # Turn it on where the platform destroys a machine's volume with the machine.
     replaced_volumes_are_destroyed: bool = False
+    # In place of `nodes`: three or more addresses, as HOST or HOST:BASE_PORT. These nodes found a new cluster together,
+    # and any other node joins through them.
+    seeds: tuple[str, ...] = ()
 
     def list_initial_members(self) -> tuple[NodeConfig, ...]:
         """Return the members with which a new cluster is founded. `QuorumView` has those of a running one."""
@@ -523,6 +526,11 @@ class ProcessSettings(Struct, frozen=True, kw_only=True):
     quorum: Quorum | None = None
     # `[cluster] id`, or else the id in the data directory.
     cluster_id: str = DEFAULT_CLUSTER_ID
+    # The address to which the process binds its ports, if that is not `node.host`.
+    listen_host: str | None = None
+
+    def get_listen_host(self) -> str:
+        return self.listen_host or self.node.host
 
     def get_initial_quorum(self) -> Quorum:
         return self.quorum or Quorum(FIRST_QUORUM_GENERATION, self.config.cluster.list_initial_members())
