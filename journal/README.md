@@ -59,6 +59,7 @@ before the split into subpackages.
 - [Zones](decisions/zones.md)
 - [Draining and automatic replacement](decisions/automatic-replacement.md)
 - [The stored placement](decisions/stored-placement.md)
+- [Joining by seeds](decisions/seed-discovery.md)
 
 ## Object storage
 

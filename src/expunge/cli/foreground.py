@@ -11,6 +11,11 @@ from expunge.services.core_dumps import disable_core_dumps
 from expunge.storage.archive.records import create_archive_record, describe_location
 
 
+def configure_logging() -> None:
+    """Log to standard error, unless the log already has a handler."""
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
+
+
 def run_in_foreground(deployment: Deployment, as_json: bool) -> None:
     """Print the URLs, but no token, once the processes are listening. Restarts are reported on standard error."""
     description_path = deployment.data_directory / DESCRIPTION_FILE_NAME
@@ -39,7 +44,7 @@ def run_in_foreground(deployment: Deployment, as_json: bool) -> None:
         ]
         print_result(result, "\n".join(lines), as_json)
 
-    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
+    configure_logging()
     disable_core_dumps()  # etcd inherits it.
     select_kernel_cache(deployment.data_directory)  # A container may have no other writable directory.
     run_deployment(deployment, print_urls)

@@ -12,18 +12,20 @@ from typing import Literal, get_args
 import msgspec
 from msgspec.structs import asdict, replace
 
+from expunge.cluster.addresses import parse_ip_address, parse_node
 from expunge.cluster.archive_location import get_default_archive_directory
 from expunge.cluster.credentials import generate_secrets, read_secrets, write_secrets
 from expunge.cluster.defaults import fill_omitted_keys, list_omitted_keys
 from expunge.cluster.files import read_versioned_json, write_private_file
 from expunge.cluster.resource_limits import compute_default_slot_count, count_usable_memory_bytes
-from expunge.cluster.validation import check_cluster_config
+from expunge.cluster.validation import check_cluster_config, check_plaintext_hosts
 from expunge.config import (
     DEFAULT_BASE_PORT,
     DEFAULT_CLUSTER_ID,
     FIRST_QUORUM_GENERATION,
     MIN_QUORUM_SIZE,
     PORTS_PER_NODE,
+    ClusterConfig,
     Config,
     NodeConfig,
     ProcessRole,
@@ -77,6 +79,19 @@ class StoredCluster(msgspec.Struct, frozen=True):
 
 
 @dataclass(frozen=True)
+class NodeOptions:
+    """What differs between the nodes that share one configuration, besides the name."""
+
+    # HOST or HOST:BASE_PORT. With `[cluster] nodes`, the node's entry has this and the zone.
+    advertised_address: str | None = None
+    zone: str | None = None
+    listen_host: str | None = None
+
+
+DEFAULT_NODE_OPTIONS = NodeOptions()
+
+
+@dataclass(frozen=True)
 class Deployment:
     data_directory: Path
     config: Config
@@ -101,6 +116,9 @@ class Deployment:
     # The keys of the training specification that the configuration file does not set, as in "ensemble.seed".
     omitted_keys: tuple[str, ...] = ()
     config_file: str | None = field(default=None, compare=False)
+    listen_host: str | None = None
+    # The record of the running peer through which this node has found its cluster.
+    peer_quorum: Quorum | None = None
 
     @functools.cached_property
     def bound_secrets(self) -> Secrets:
@@ -148,6 +166,13 @@ class Deployment:
             return inherited
         return dataclasses.replace(inherited, inherited_model_version=identity.model_version)
 
+    def get_own_node(self) -> NodeConfig:
+        """Only a deployment of `expunge node` has one."""
+        return next(node for node in self.config.cluster.nodes if node.name == self.node_name)
+
+    def get_listen_host(self) -> str:
+        return self.listen_host or self.get_own_node().host
+
     def get_sqlite_path(self) -> Path | None:
         is_embedded = self.config.cluster.metadata == "sqlite"
         return self.data_directory / "metadata" / "metadata.sqlite3" if is_embedded else None
@@ -160,9 +185,11 @@ class Deployment:
             quorum = content.quorum
         elif stored and not stored.has_quorum_file:
             quorum = Quorum(FIRST_QUORUM_GENERATION, stored.config.cluster.nodes[:MIN_QUORUM_SIZE])
+        elif self.peer_quorum:
+            return self.peer_quorum
         else:
             # One machine of several cannot tell a new cluster from a lost disk, so it must ask its peers.
-            is_only_machine = self.node_name is None or len(cluster.nodes) == 1
+            is_only_machine = self.node_name is None or len(cluster.seeds or cluster.nodes) == 1
             return Quorum(FIRST_QUORUM_GENERATION if is_only_machine else 0, cluster.list_initial_members())
         if stored is None or cluster.has_managed_etcd():  # Managed etcd stores the addresses.
             return quorum
@@ -208,6 +235,7 @@ class Deployment:
                 skips_archive_check=self.skips_archive_check,
                 is_moved=self.is_moved,
                 cluster_id=self.cluster_id,
+                listen_host=self.listen_host,
                 # A restore replaces the metadata, and decides by itself how many ledger nodes it needs.
                 trusts_disk=self.trusts_disk or self.is_restoring,
             )
@@ -265,8 +293,8 @@ def resolve_local_deployment(
         config = _reload_s3_keys(config, Path(stored.config_file))
     if config_path:
         config = load_cluster_config(config_path)
-        if config.cluster.nodes:
-            raise InvalidInputError(f"{config_path} lists [cluster] nodes: start each with `expunge node`")
+        if config.cluster.nodes or config.cluster.seeds:
+            raise InvalidInputError(f"{config_path} lists [cluster] nodes or seeds: start each with `expunge node`")
         metadata = metadata or tomllib.loads(config_path.read_text("utf-8-sig")).get("cluster", {}).get("metadata")
     if metadata is None:
         metadata = stored.config.cluster.metadata if stored else "etcd" if config.cluster.etcd_endpoints else "sqlite"
@@ -302,14 +330,20 @@ def resolve_local_deployment(
 
 
 def resolve_node_deployment(
-    data_directory: Path, config_path: Path, node_name: str, roles: tuple[Role, ...] = ALL_ROLES, is_moved: bool = False
+    data_directory: Path,
+    config_path: Path,
+    node_name: str,
+    roles: tuple[Role, ...] = ALL_ROLES,
+    is_moved: bool = False,
+    options: NodeOptions = DEFAULT_NODE_OPTIONS,
 ) -> Deployment:
-    """Return the deployment of `expunge node`."""
+    """Return the deployment of `expunge node`. With seeds, it lists only this node until `discover_nodes`."""
     config = load_cluster_config(config_path)
-    node_names = [node.name for node in config.cluster.nodes]
-    if node_name not in node_names:
-        raise InvalidInputError(f"--name {node_name} is not among the [cluster] nodes of {config_path}: {node_names}")
-    if config.cluster.metadata == "sqlite" and len(node_names) > 1:
+    nodes = _list_configured_nodes(config.cluster, config_path, node_name, options)
+    config = replace(config, cluster=replace(config.cluster, nodes=nodes))
+    if options.listen_host and not config.cluster.tls:
+        check_plaintext_hosts(config.cluster, [options.listen_host])
+    if config.cluster.metadata == "sqlite" and len(config.cluster.seeds or nodes) > 1:
         raise InvalidInputError(f'{config_path}: machines cannot share SQLite; set [cluster] metadata = "etcd"')
     if config.cluster.secrets_file is None:
         raise InvalidInputError(f"{config_path}: set [cluster] secrets_file to a file from `expunge init-secrets`")
@@ -319,8 +353,29 @@ def resolve_node_deployment(
         raise InvalidInputError("--roles must include store, which owns the node's disk")
     secrets = read_secrets(Path(config.cluster.secrets_file))
     roles = tuple(dict.fromkeys(roles))
-    deployment = Deployment(data_directory.resolve(), config, secrets, node_name, roles, is_moved=is_moved)
+    deployment = Deployment(
+        data_directory.resolve(), config, secrets, node_name, roles, is_moved=is_moved, listen_host=options.listen_host
+    )
     return _complete_deployment(deployment, config_path, read_stored_cluster(data_directory))
+
+
+def _list_configured_nodes(
+    cluster: ClusterConfig, config_path: Path, node_name: str, options: NodeOptions
+) -> tuple[NodeConfig, ...]:
+    if options.listen_host and not parse_ip_address(options.listen_host):
+        raise InvalidInputError(f"--listen-address {options.listen_host!r} is not an IP address without a port")
+    if cluster.seeds and cluster.nodes:
+        raise InvalidInputError(f"{config_path}: set [cluster] nodes or seeds, not both")
+    if cluster.seeds:
+        if options.advertised_address is None:
+            raise InvalidInputError(f"{config_path} has [cluster] seeds, so pass this node's --advertise-address")
+        setting_name = f"--name {node_name!r}, --zone {options.zone or ''!r}, --advertise-address"
+        return (parse_node(node_name, options.advertised_address, options.zone, setting_name),)
+    if options.advertised_address or options.zone:
+        raise InvalidInputError(f"--advertise-address and --zone need [cluster] seeds in {config_path}, and no nodes")
+    if node_name not in (node_names := [node.name for node in cluster.nodes]):
+        raise InvalidInputError(f"--name {node_name} is not among the [cluster] nodes of {config_path}: {node_names}")
+    return cluster.nodes
 
 
 def read_model_version(deployment: Deployment) -> str:
@@ -475,12 +530,17 @@ def _check_deployment(deployment: Deployment, stored: StoredCluster | None) -> D
         if stored.config.get_specification() != deployment.config.get_specification():
             message += ". For another model or shard layout, keep the old values and run `expunge ensemble create`"
         raise InvalidInputError(message)
-    _check_node_changes(deployment, stored.config.cluster.nodes)
+    if not deployment.config.cluster.seeds:
+        check_node_changes(deployment)
     return deployment
 
 
-def _check_node_changes(deployment: Deployment, stored_nodes: tuple[NodeConfig, ...]) -> None:
+def check_node_changes(deployment: Deployment) -> None:
+    """Raise InvalidInputError if the cluster in the data directory cannot continue with the nodes of `deployment`."""
     nodes, directory = deployment.config.cluster.nodes, deployment.data_directory
+    if (stored := read_stored_cluster(directory)) is None:
+        return
+    stored_nodes = stored.config.cluster.nodes
     stored_names, names = [node.name for node in stored_nodes], [node.name for node in nodes]
     quorum = deployment.read_quorum()
     # `nodes` may also be short while a lost member of a larger cluster is being replaced.

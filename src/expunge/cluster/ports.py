@@ -34,12 +34,12 @@ def list_services(settings: ProcessSettings) -> tuple[Service, ...]:
     return _ROLE_SERVICES[settings.role]
 
 
-def find_bind_error(node: NodeConfig, service: Service) -> OSError | None:
+def find_bind_error(host: str, port: int) -> OSError | None:
     try:
-        family = socket.getaddrinfo(node.host, None)[0][0]
+        family = socket.getaddrinfo(host, None)[0][0]
         with socket.socket(family) as listener:
             listener.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-            listener.bind((node.host, node.get_port(service)))
+            listener.bind((host, port))
     except OSError as error:
         return error
     return None
@@ -85,7 +85,8 @@ def reserve_ports(node_count: int, reservations: ExitStack) -> int:
             for index, node in enumerate(nodes):
                 reserved_port = block_port + (index + 1) * PORTS_PER_NODE - 1 - offset_index
                 sockets.enter_context(socket.socket()).bind((node.host, reserved_port))
-            if not any(find_bind_error(node, service) for node in nodes for service in get_args(Service)):
+            addresses = [(node.host, node.get_port(service)) for node in nodes for service in get_args(Service)]
+            if not any(find_bind_error(*address) for address in addresses):
                 reservations.push(sockets.pop_all())
                 return base_port
     raise ExpungeError(f"found no free ports for {node_count=} in {_PORT_RANGE}")

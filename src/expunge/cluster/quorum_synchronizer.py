@@ -18,6 +18,7 @@ from contextlib import suppress
 import msgspec
 from msgspec.structs import replace
 
+from expunge.cluster.addresses import list_seed_nodes
 from expunge.cluster.deployment import Deployment, write_quorum_file
 from expunge.config import FIRST_QUORUM_GENERATION, NodeConfig, Quorum
 from expunge.errors import ExpungeError, ForbiddenError, UnavailableError
@@ -168,7 +169,8 @@ class QuorumSynchronizer:
             if peer in await self.exchange_quorum([peer, *random.sample(non_members, min(len(non_members), 1))]):
                 return
         # Every member that this node knows may have been replaced while it was down.
-        await self.exchange_quorum(self._deployment.config.cluster.nodes)
+        cluster = self._deployment.config.cluster
+        await self.exchange_quorum([*cluster.nodes, *list_seed_nodes(cluster)])
 
     async def _try_bootstrap(self) -> list[str]:
         """Found the quorum if no node knows one and all its members propose the same. Return those that do not."""

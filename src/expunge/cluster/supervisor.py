@@ -2,6 +2,7 @@
 
 import asyncio
 import dataclasses
+import functools
 import logging
 import resource
 import signal
@@ -17,6 +18,7 @@ from expunge.client.description import DESCRIPTION_FILE_NAME, ClusterDescription
 from expunge.cluster.archive_location import check_archive_location
 from expunge.cluster.bucket_confirmation import BucketConfirmer
 from expunge.cluster.defaults import fetch_leader_identity, wait_for_cluster_identity
+from expunge.cluster.dependencies import retry_until_available
 from expunge.cluster.deployment import Deployment, read_model_version, read_stored_cluster
 from expunge.cluster.files import write_private_file
 from expunge.cluster.identity import check_archive_claim, check_directory_identity, inherit_id_rules
@@ -236,14 +238,26 @@ def run_deployment(deployment: Deployment, on_ready: Callable[[ClusterDescriptio
     # A supervisor that was killed leaves its description behind.
     (deployment.data_directory / DESCRIPTION_FILE_NAME).unlink(missing_ok=True)
     check_directory_identity(deployment)
-    processes = deployment.list_processes()
-    check_machine(processes)
     is_new_directory = read_stored_cluster(deployment.data_directory) is None
-    check_archive_location(processes[0])
-    asyncio.run(check_archive_claim(processes[0], is_new_directory))
     soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     open_file_limit = MAX_OPEN_FILES if hard_limit == resource.RLIM_INFINITY else min(MAX_OPEN_FILES, hard_limit)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft_limit, open_file_limit), hard_limit))
+    check_start = functools.partial(_check_start, deployment, is_new_directory)
+    next_deployment: Deployment | None
+    next_deployment, is_new_cluster = retry_until_available(check_start) if deployment.node_name else check_start()
+    while next_deployment:
+        with create_launcher(next_deployment) as launcher:
+            is_joining = is_new_directory and not is_new_cluster
+            next_deployment = prepare_deployment(next_deployment, launcher, is_new_cluster, is_joining)
+            next_deployment = asyncio.run(_supervise_until_signal(next_deployment, launcher, on_ready))
+
+
+def _check_start(deployment: Deployment, is_new_directory: bool) -> tuple[Deployment, bool]:
+    """Return `deployment` with the keys that it inherits, and whether its cluster may be new."""
+    processes = deployment.list_processes()
+    check_machine(processes)
+    check_archive_location(processes[0])
+    asyncio.run(check_archive_claim(processes[0], is_new_directory))
     is_new_cluster = is_new_directory
     if deployment.node_name and is_new_cluster:
         asyncio.run(check_peer_archive(processes[0]))
@@ -254,12 +268,7 @@ def run_deployment(deployment: Deployment, on_ready: Callable[[ClusterDescriptio
     if is_new_cluster:
         config = asyncio.run(inherit_id_rules(deployment.list_processes()[0], deployment.omitted_keys))
         deployment = dataclasses.replace(deployment, config=config)
-    next_deployment: Deployment | None = deployment
-    while next_deployment:
-        with create_launcher(next_deployment) as launcher:
-            is_joining = is_new_directory and not is_new_cluster
-            next_deployment = prepare_deployment(next_deployment, launcher, is_new_cluster, is_joining)
-            next_deployment = asyncio.run(_supervise_until_signal(next_deployment, launcher, on_ready))
+    return deployment, is_new_cluster
 
 
 async def _find_inherited_deployment(deployment: Deployment) -> Deployment | None:

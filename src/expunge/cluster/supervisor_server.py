@@ -1,5 +1,6 @@
 """The calls that a supervisor answers on a node's `supervisor` port."""
 
+import asyncio
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 from typing import TYPE_CHECKING
@@ -7,6 +8,7 @@ from typing import TYPE_CHECKING
 from expunge.cluster.bucket_confirmation import BucketConfirmer
 from expunge.cluster.deployment import Deployment
 from expunge.cluster.etcd.start_counters import ExchangeCounter, GetMemberState
+from expunge.cluster.peer_reports import ExchangePeerReport, PeerReport, create_peer_report
 from expunge.cluster.quorum_synchronizer import QuorumSynchronizer
 from expunge.config import NodeConfig
 from expunge.errors import UnavailableError
@@ -36,9 +38,16 @@ async def serve_supervisor_port(
         etcd = find_etcd(node)
         return SupervisorReport(node.name, synchronizer.quorum, etcd.wait_reason if etcd else None)
 
-    async def get_storage_report(request: GetStorageReport) -> StorageReport:
+    def check_nodes_can_join() -> None:
         if deployment.node_name is None:
             raise UnavailableError("no other node can join a cluster of `expunge up`")
+
+    async def get_peer_report(request: ExchangePeerReport) -> PeerReport:
+        check_nodes_can_join()
+        return await asyncio.to_thread(create_peer_report, deployment, synchronizer.quorum, is_running=True)
+
+    async def get_storage_report(request: GetStorageReport) -> StorageReport:
+        check_nodes_can_join()
         return create_storage_report(deployment.list_processes(synchronizer.quorum)[0])
 
     server = RpcServer(
@@ -46,6 +55,7 @@ async def serve_supervisor_port(
         deployment.config.cluster.tls,
         {
             ExchangeQuorum: exchange_quorum,
+            ExchangePeerReport: get_peer_report,
             GetStorageReport: get_storage_report,
             **bucket_confirmer.get_handlers(),
             DeclareDiskCurrent: synchronizer.declare_disk_current,
@@ -54,7 +64,7 @@ async def serve_supervisor_port(
         },
     )
     try:
-        await server.start(node.host, node.get_port("supervisor"))
+        await server.start(deployment.listen_host or node.host, node.get_port("supervisor"))
         yield
     finally:
         await server.close()

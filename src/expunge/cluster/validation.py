@@ -1,7 +1,6 @@
 """Checks that run before any process starts, so that a mistake gets one clear error."""
 
 import errno
-import ipaddress
 import itertools
 import socket
 import ssl
@@ -10,10 +9,12 @@ from collections.abc import Sequence
 from typing import get_args
 from urllib.parse import SplitResult, urlsplit
 
+from expunge.cluster.addresses import list_seed_nodes, parse_ip_address
 from expunge.cluster.etcd.version import read_etcd_version
 from expunge.cluster.files import RELEASE_TIMEOUT_SECONDS
 from expunge.cluster.ports import find_bind_error, list_services
 from expunge.config import (
+    MIN_QUORUM_SIZE,
     S3_CREDENTIAL_SOURCES,
     ClusterConfig,
     NodeConfig,
@@ -22,7 +23,7 @@ from expunge.config import (
     Service,
     TlsConfig,
 )
-from expunge.errors import InvalidInputError
+from expunge.errors import InvalidInputError, UnavailableError
 
 
 def _parse_url(url: str, setting_name: str) -> SplitResult:
@@ -38,11 +39,14 @@ def check_cluster_config(cluster: ClusterConfig) -> None:
             raise InvalidInputError(f"[cluster] nodes has the name {node.name} twice")
         if node.host == other_node.host and abs(node.base_port - other_node.base_port) < len(get_args(Service)):
             raise InvalidInputError(f"the ports of {node.name} and {other_node.name} overlap: change a base_port")
-    if cluster.quorum_size and cluster.quorum_size > len(cluster.nodes):
+    seeds = list_seed_nodes(cluster)
+    if seeds and not MIN_QUORUM_SIZE <= len(set(seeds)) == len(seeds):
+        raise InvalidInputError(f"[cluster] seeds needs {MIN_QUORUM_SIZE} or more addresses, and each only once")
+    if cluster.quorum_size and cluster.quorum_size > (node_count := len(seeds or cluster.nodes)):
         raise InvalidInputError(
-            f"[cluster] quorum_size = {cluster.quorum_size} needs that many nodes, and there are {len(cluster.nodes)}"
+            f"[cluster] quorum_size = {cluster.quorum_size} needs that many nodes, and there are {node_count}"
         )
-    plaintext_hosts = [] if cluster.tls else [node.host for node in cluster.nodes]
+    plaintext_hosts = [] if cluster.tls else [node.host for node in (*cluster.nodes, *seeds)]
     for section, s3 in (("s3", cluster.s3), ("ledger_archive", cluster.ledger_archive)):
         if not isinstance(s3, S3Config):
             continue
@@ -100,14 +104,28 @@ def check_machine(processes: Sequence[ProcessSettings]) -> None:
     deadline = time.monotonic() + RELEASE_TIMEOUT_SECONDS
     for process in processes:
         for service in list_services(process):
-            while error := find_bind_error(process.node, service):
+            host, port = process.get_listen_host(), process.node.get_port(service)
+            while error := find_bind_error(host, port):
                 if error.errno != errno.EADDRINUSE or time.monotonic() > deadline:
                     raise InvalidInputError(
-                        f"the {service} of {process.node.name} cannot listen on "
-                        f"{process.node.host}:{process.node.get_port(service)}: {error.strerror}; "
+                        f"the {service} of {process.node.name} cannot listen on {host}:{port}: {error.strerror}; "
                         "free the port, or change --base-port or the node's host and base_port"
                     )
                 time.sleep(0.05)
+
+
+def check_own_address(host: str, listen_host: str) -> None:
+    """Raise UnavailableError while DNS lacks the node's `host`, or still has the address of an earlier machine."""
+    try:
+        socket.getaddrinfo(host, None)
+    except socket.gaierror as error:
+        raise UnavailableError(f"this node's host name {host} does not resolve: {error.strerror}") from error
+    if bind_error := find_bind_error(listen_host, 0):
+        error_type = InvalidInputError if parse_ip_address(listen_host) else UnavailableError
+        raise error_type(
+            f"cannot listen on {listen_host}: {bind_error.strerror}. If the other nodes reach this machine at an"
+            " address that is not its own, set --listen-address"
+        )
 
 
 def check_host_address(node: NodeConfig, nodes: Sequence[NodeConfig]) -> None:
@@ -130,10 +148,7 @@ def _resolve_host(host: str) -> str:
 
 
 def _is_loopback(host: str) -> bool:
-    try:
-        return ipaddress.ip_address(host).is_loopback
-    except ValueError:
-        return host == "localhost"
+    return address.is_loopback if (address := parse_ip_address(host)) else host == "localhost"
 
 
 def _check_tls_files(section: str, tls: TlsConfig) -> None:

@@ -35,9 +35,9 @@ _STANDARD_RECORD_FIELDS = {*vars(logging.makeLogRecord({})), "message", "color_m
 class JsonFormatter(logging.Formatter):
     """Formats a record as one line of JSON, with the fields of its `extra` argument."""
 
-    def __init__(self, settings: ProcessSettings) -> None:
+    def __init__(self, node_name: str, role: str) -> None:
         super().__init__()
-        self._process_fields = {"node": settings.node.name, "role": settings.role, "pid": os.getpid()}
+        self._process_fields = {"node": node_name, "role": role, "pid": os.getpid()}
 
     def format(self, record: logging.LogRecord) -> str:
         fields = {
@@ -78,7 +78,7 @@ def run_service(settings: ProcessSettings, service: Service | None = None) -> No
     handler = logging.handlers.QueueHandler(queue.SimpleQueue())
     log_writer = logging.handlers.QueueListener(handler.queue, logging.StreamHandler())
     log_writer.start()
-    handler.setFormatter(JsonFormatter(settings))
+    handler.setFormatter(JsonFormatter(settings.node.name, settings.role))
     logging.basicConfig(level=os.environ.get("EXPUNGE_LOG_LEVEL", "INFO").upper(), handlers=[handler], force=True)
     logging.captureWarnings(True)
     # The default of 700 makes a wave's 50,000 long-lived erasures trigger many full collections.

@@ -6,10 +6,11 @@ from pathlib import Path
 
 from expunge.cli.output import print_result
 from expunge.cluster.credentials import write_certificates
-from expunge.config import load_config
+from expunge.config import NodeConfig, load_config
 from expunge.errors import InvalidInputError
 
 MAX_VALID_DAYS = 7300
+SHARED_DIRECTORY_NAME = "shared"
 # A DNS name, perhaps with a wildcard, an IPv4 address or an IPv6 address.
 HOST_PATTERN = re.compile(r"(\*\.)?[\w-]+(\.[\w-]+)*|([0-9a-fA-F]*:){2,7}[0-9a-fA-F.]*", re.ASCII)
 
@@ -22,7 +23,8 @@ def run_init_certificates(
     Parameters
     ----------
     config
-        The cluster's TOML file, whose cluster section lists the nodes.
+        The cluster's TOML file, whose cluster section lists the nodes. With seeds, all nodes get one certificate,
+        in the subdirectory `shared`, whose --shared-name must match their hosts.
     output
         The directory for the authority's secret and one subdirectory a node. Delete a subdirectory to renew it.
     shared_name
@@ -33,9 +35,12 @@ def run_init_certificates(
     json
         Print the result as JSON.
     """
-    nodes = load_config(config).cluster.nodes
+    cluster = load_config(config).cluster
+    if cluster.seeds and not shared_name:
+        raise InvalidInputError(f"{config} has seeds: pass a --shared-name that matches every node, as *.example.com")
+    nodes = (NodeConfig(SHARED_DIRECTORY_NAME, shared_name[0]),) if cluster.seeds else cluster.nodes
     if not nodes:
-        raise InvalidInputError(f"{config} lists no [cluster] nodes")
+        raise InvalidInputError(f"{config} lists no [cluster] nodes or seeds")
     if not 1 <= valid_days <= MAX_VALID_DAYS:
         raise InvalidInputError(f"--valid-days must be from 1 to {MAX_VALID_DAYS}, not {valid_days}")
     for name in shared_name:

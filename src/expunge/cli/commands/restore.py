@@ -1,5 +1,6 @@
 """`expunge restore`."""
 
+import asyncio
 import contextlib
 import dataclasses
 import sys
@@ -17,8 +18,8 @@ from expunge.cluster.deployment import (
     load_cluster_config,
     read_stored_cluster,
     resolve_local_deployment,
-    resolve_node_deployment,
 )
+from expunge.cluster.discovery import resolve_restore_deployment
 from expunge.cluster.files import lock_data_directory
 from expunge.cluster.identity import apply_restore_mode
 from expunge.config import ClusterConfig
@@ -100,11 +101,10 @@ def run_restore(
     stored = read_stored_cluster(data_directory)
     cluster = load_cluster_config(config).cluster if config else ClusterConfig()
     with contextlib.ExitStack() as stack:
-        if config and cluster.nodes:
+        if config and (cluster.nodes or cluster.seeds):
             if (nodes, metadata, base_port) != (None, None, None) or replace_metadata:
                 raise InvalidInputError("--nodes, --metadata, --base-port and --replace-metadata are for `expunge up`")
-            node_name = stored.node_name if stored and stored.node_name else cluster.nodes[0].name
-            deployment = resolve_node_deployment(data_directory, config, node_name)
+            deployment = asyncio.run(resolve_restore_deployment(data_directory, config))
         else:
             has_secrets = cluster.secrets_file or (data_directory / SECRETS_FILE_NAME).exists()
             if stored.node_name if stored else not (backup and has_secrets):

@@ -294,7 +294,7 @@ class ManagedEtcd(SupervisedProcess):
     def _create_command(self, version: EtcdVersion, initial_members: dict[str, str]) -> list[str]:
         node = self.settings.node
         # etcd listens only on IP addresses.
-        address = str(socket.getaddrinfo(node.host, None)[0][4][0])
+        address = str(socket.getaddrinfo(self.settings.get_listen_host(), None)[0][4][0])
         flags: dict[str, object] = {
             "name": node.name,
             "data-dir": self._directory,

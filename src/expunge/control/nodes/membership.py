@@ -78,6 +78,14 @@ def load_members(stored: Mapping[str, bytes]) -> list[MemberRecord]:
     return list(load_values(stored, _MEMBER_PREFIX, MemberRecord))
 
 
+def decode_disk_list(disk_list: bytes) -> list[MemberRecord]:
+    """Return the members and then the previous directories, or nothing for a new disk or a damaged list."""
+    try:
+        return msgspec.json.decode(disk_list, type=list[MemberRecord])
+    except (msgspec.DecodeError, UnicodeDecodeError):
+        return []
+
+
 def load_previous_directories(stored: Mapping[str, bytes]) -> dict[str, MemberRecord]:
     """Return the records by the id under which they were stored. Before 0.4.0, an id did not cover `disk_id`."""
     prefix = _PREVIOUS_DIRECTORY_PREFIX
@@ -305,10 +313,7 @@ class Membership:
 
     def _merge_disk_list(self, sender: MemberRecord, disk_list: bytes) -> None:
         """The state has no disk for `sender`. If that was a member before, the state has lost the other disks too."""
-        try:
-            records = msgspec.json.decode(disk_list, type=list[MemberRecord])
-        except (msgspec.DecodeError, UnicodeDecodeError):
-            return  # The disk is new, or its list is damaged.
+        records = decode_disk_list(disk_list)
         if sender not in records:
             return  # A disk at another address or path may belong to a copy of the cluster.
         self.add_listed_disks(records)

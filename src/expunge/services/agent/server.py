@@ -75,7 +75,7 @@ async def _serve_node(settings: ProcessSettings) -> None:
         handlers = Agent(settings, pool, tasks).get_handlers()
         server = RpcServer(settings.secrets.list_accepted_values("internal_token"), tls, handlers)
         try:
-            await server.start(node.host, node.get_port("agent"))
+            await server.start(settings.get_listen_host(), node.get_port("agent"))
             await asyncio.Event().wait()
         finally:
             await server.close()

@@ -285,7 +285,7 @@ async def run_controller(settings: ProcessSettings, stop: asyncio.Event) -> None
     handlers[ProbeArchiveWrite] = partial(probe_archive_write, settings)
     handlers[protocol.WatchLeader] = controller.answer_standby
     server = RpcServer(settings.secrets.list_accepted_values("internal_token"), tls, handlers)
-    await server.start(settings.node.host, settings.node.get_port("controller"))
+    await server.start(settings.get_listen_host(), settings.node.get_port("controller"))
     await run_until_stopped(
         stop,
         controller.run_elections(),

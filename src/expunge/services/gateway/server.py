@@ -90,7 +90,7 @@ async def run_gateway(settings: ProcessSettings, stop: asyncio.Event) -> None:
 def _create_server_config(settings: ProcessSettings, application: GatewayApplication) -> uvicorn.Config:
     config = uvicorn.Config(
         application,
-        host=settings.node.host,
+        host=settings.get_listen_host(),
         port=settings.node.get_port("gateway"),
         http=BoundedHttpProtocol,
         ws="none",

@@ -190,7 +190,7 @@ async def run_grantor(settings: ProcessSettings, stop: asyncio.Event) -> None:
     )
     try:
         # The grantor's start time must follow the end of its predecessor, which held the port.
-        await server.start(node.host, node.get_port("grantor"))
+        await server.start(settings.get_listen_host(), node.get_port("grantor"))
         service = GrantorService(node.name, config.serving.lease_seconds, LeaderClient(pool, settings))
         await run_until_stopped(
             stop, service.follow_leader(), service.follow_generation(pool, open_quorum_view(settings))

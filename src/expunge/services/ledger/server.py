@@ -23,7 +23,7 @@ async def run_ledger(settings: ProcessSettings, stop: asyncio.Event) -> None:
     server = RpcServer(settings.secrets.list_accepted_values("internal_token"), cluster.tls, ledger_node.get_handlers())
     try:
         # The port is bound first, so that a second process of this node fails before it touches a file.
-        await server.start(node.host, node.get_port("ledger"))
+        await server.start(settings.get_listen_host(), node.get_port("ledger"))
         await run_until_stopped(stop, ledger_node.run())
     finally:
         await server.close()

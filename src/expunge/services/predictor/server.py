@@ -135,7 +135,8 @@ class Predictor:
         # A worker shares the port with its own reservation.
         is_shared = config.serving.processes_per_node > 1 or node.name.startswith(WORKER_NAME_PREFIX)
         http, port = self._http, node.get_port("predictor")
-        listener = Listener(http.create_connection, node.host, port, tls_context, is_shared, http.count_free_slots)
+        host = self._settings.get_listen_host()
+        listener = Listener(http.create_connection, host, port, tls_context, is_shared, http.count_free_slots)
         try:
             async with self._tasks:
                 self._rounds.start_renewals()

@@ -85,7 +85,7 @@ class Reducer:
     async def run(self, stop: asyncio.Event) -> None:
         node = self._settings.node
         try:
-            await self._server.start(node.host, node.get_port("reducer"))
+            await self._server.start(self._settings.get_listen_host(), node.get_port("reducer"))
             await run_until_stopped(stop, repeat_forever(self._run_maintenance, MAINTENANCE_INTERVAL_SECONDS))
         finally:
             await self._server.close()

@@ -17,6 +17,9 @@ from expunge.storage.objects.files import get_objects_directory
 
 logger = logging.getLogger(__name__)
 
+# See `control/nodes/membership.py`.
+DISK_LIST_FILE_NAME = "disks.json"
+
 
 def load_disk_id(node_directory: Path) -> str:
     """Return the random id of this disk. An empty `node_directory` gets a new one.

@@ -27,6 +27,7 @@ from expunge.services.store.directory import ObjectDirectory
 from expunge.services.store.drainer import Drainer
 from expunge.services.store.identity_copy import write_bucket_identity
 from expunge.services.store.node_directory import (
+    DISK_LIST_FILE_NAME,
     DirectoryReplacedError,
     DirectoryWatcher,
     UnreadDataFile,
@@ -79,7 +80,7 @@ class Store:
             write_restore_marker(Path(settings.node_directory).parent)
         self._disk_id = load_disk_id(Path(settings.node_directory))
         self._watcher = DirectoryWatcher(settings.node_directory, self._disk_id)
-        self._disk_list = ViewFile(settings.node_directory, "disks.json")  # See `control/nodes/membership.py`.
+        self._disk_list = ViewFile(settings.node_directory, DISK_LIST_FILE_NAME)
         self._unread_data_file = UnreadDataFile(settings.node_directory)
         # The previous directories that this process has seen with objects.
         self._seen_directories: set[str] = set()
@@ -148,7 +149,7 @@ class Store:
             for resource in (self._objects, self._directory, self._write_behind, self._relay, self._server):
                 stack.push_async_callback(resource.close)
             # The port is bound first, so that a second process of this node fails before it touches a file.
-            await self._server.start(node.host, node.get_port("store"))
+            await self._server.start(self._settings.get_listen_host(), node.get_port("store"))
             if self._bucket is not None:
                 directory, _ = self._bucket
                 directory.open()
@@ -355,7 +356,7 @@ async def _wait_for_empty_disk(
     handlers: dict[type[Request[Any]], Handler] = dict.fromkeys(request_types, refuse_call)
     handlers[GetCatchUpWaitReason] = get_wait_reason
     server = RpcServer(settings.secrets.list_accepted_values("internal_token"), settings.config.cluster.tls, handlers)
-    await server.start(settings.node.host, settings.node.get_port("store"))
+    await server.start(settings.get_listen_host(), settings.node.get_port("store"))
     while not stop.is_set() and Path(settings.node_directory, "disk_id").exists():
         await asyncio.sleep(_RETRY_SECONDS)
     await server.close()
