@@ -76,6 +76,8 @@ class ShardSnapshot(Message, frozen=True):
     has_failed_audit: bool = False
     # The shard loses its model with this rewrite, so the job also removes the expired and superseded records.
     is_reset: bool = False
+    # The sequence of the last large ledger entry. A trainer that lacks it reads only the tombstones of this shard.
+    large_entry_sequence: int = 0
 
 
 class Job(Message, frozen=True):
