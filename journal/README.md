@@ -32,6 +32,7 @@ before the split into subpackages.
 - [An ingest waits for the archive, so that its loss is reported](decisions/ingest-waits-for-the-archive.md)
 - [A cluster's identity is declared](decisions/declared-identity.md)
 - [Tombstones in mapped runs, and a ledger that is ten years old](decisions/tombstone-runs.md)
+- [A job reads only its shard's tombstones](decisions/shard-tombstones.md)
 - [Tombstones that are verified when they are used](decisions/verified-tombstones.md)
 - [Backup and restore](decisions/backup-and-restore.md)
 - [Backups that a restore accepts](decisions/consistent-backups.md)
@@ -219,7 +220,6 @@ before the split into subpackages.
 - [A predictor that lags waits for etcd while the leader's node is frozen](bugs/serving-lagging-predictor-waits.md)
 - [On a slow link, a replaced node's trainers delay its readiness](bugs/store-trainers-delay-catch-up.md)
 - [Too many single erasures are delayed, and get no 429](bugs/erasure-overload-gets-no-429.md)
-- [A wave of 500,000 accounts on 48 machines overloads the ledger](bugs/ledger-large-wave-overloads-reads.md)
 
 ## Stated limits
 
@@ -230,6 +230,7 @@ No program can decide these cases. Each entry has the argument.
 
 ## Fixed bugs
 
+- [A wave of 500,000 accounts on 48 machines overloads the ledger](bugs/ledger-large-wave-overloads-reads.md)
 - [A paused original serves for one lease after its replacement has erased a user](bugs/identity-paused-original-serves.md)
 - [An original ignores a claim that it cannot read](bugs/identity-unreadable-claim.md)
 - [The SDK runs a slow batch on three predictors](bugs/sdk-slow-batch-runs-three-times.md)

@@ -1,6 +1,6 @@
 # A wave of 500,000 accounts on 48 machines overloads the ledger, and the leader steps down
 
-Status: open. The run was stopped before the checks of the second wave, so it shows neither a failed prediction nor a loss, and excludes neither.
+Status: fixed. The run was stopped before the checks of the second wave, so it shows neither a failed prediction nor a loss, and excludes neither.
 
 ## Found by
 
@@ -17,10 +17,14 @@ Inferred from the code and from one counter, not from a profile of that moment. 
 16,384 *entries*, or 10 to 20 s later. A wave of 500,000 ids is a few entries of 16 MB in all. So 432 processes ask five ledgers for 7 GB at once, and repeat what times out. The busiest node sent 5.8 GB between the first wave's start and its purge.
 `fleet` did not show it, since its stand-ins train nothing and read no tombstones.
 
+That explanation missed the tree of reducers, through which the entries did travel. Its timeout of 1 s sent all processes to the ledgers, where their hedges multiplied the reads by five.
+
 ## Fix
 
-None yet. Reading once for each node would leave 0.8 GB, or about a second. A job needs only its own shard's tombstones, which are 4 kB here, so sending those would remove the cost.
+[A job reads only its shard's tombstones](../decisions/shard-tombstones.md), and a slow tree no longer sends large reads to the ledgers.
 
 ## Tests
 
-- `tests/services/test_tombstone_follower.py::test_processes_of_a_node_read_a_large_wave_once`
+- `tests/services/test_tombstone_follower.py::test_jobs_read_only_their_shards_of_a_wave_and_the_node_reads_it_once`
+- `tests/services/test_node_ledger.py::test_slow_cache_sends_only_the_reads_of_small_entries_to_the_ledger`
+- `tests/services/test_node_ledger.py::test_queued_reads_of_large_entries_delay_no_write_and_no_read_of_a_shard`

@@ -1,23 +1,30 @@
 """A node's processes share the old tombstones through files, and read only the recent ones from the ledger."""
 
+import asyncio
 import fcntl
 import os
 import random
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pyarrow as pa
 import pytest
 from msgspec.structs import replace
 
+from expunge.catalog import MAX_SHARD_COUNT
 from expunge.config import EnsembleConfig
+from expunge.data.records.placement import compute_shard_indexes
 from expunge.data.tombstones.index import TombstoneIndex, compute_user_hashes
 from expunge.errors import UnavailableError
 from expunge.formats import LedgerHead
+from expunge.protocol import ShardSnapshot
 from expunge.services import tombstone_follower
+from expunge.services.ledger.entry_reads import EntryReads
 from expunge.services.tombstone_follower import TombstoneFollower
 from expunge.services.trainer.audit_ledger import AuditLedger
 from expunge.storage.ledger import tombstone_files
 from expunge.storage.ledger.client import Ledger, create_entry_item, get_entry_head, get_parent_head
+from expunge.storage.ledger.protocol import ReadShardEntries
 from tests.support.in_memory_shard import create_ledger_entry
 from tests.support.waiting import wait_until_async
 
@@ -57,6 +64,15 @@ class InMemoryLedger(Ledger):
             head = get_parent_head(items[-1])
         self.read_count += len(items)
         return items
+
+    async def read_shard_entries(self, after_sequence, head, shard_index):
+        read_count, reads = (
+            self.read_count,
+            EntryReads(lambda read: self.read_ancestors(read.after_sequence, read.head)),
+        )
+        reply = await reads.read_shard_entries(ReadShardEntries(after_sequence, head, shard_index))
+        self.read_count = read_count
+        return reply
 
 
 @pytest.fixture
@@ -231,15 +247,66 @@ async def test_audit_reads_each_entry_once_and_switches_to_the_chain_of_the_give
             assert erased_rows == list_erased_rows(ledger.targets[:sequence])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/ledger-large-wave-overloads-reads.md")
-async def test_processes_of_a_node_read_a_large_wave_once(ledger, tmp_path, monkeypatch):
-    monkeypatch.setattr(tombstone_follower, "MAX_PRIVATE_TOMBSTONES", 4)
-    monkeypatch.setattr(tombstone_follower, "FLUSH_DELAY_SECONDS", 10)
-    followers = [TombstoneFollower(ledger, KEY, str(tmp_path)) for _ in range(8)]
-    first_head = ledger.append_entries(1)
+def create_snapshot(ledger, shard_index, large_entry_sequence):
+    head = ledger.heads[-1]
+    return ShardSnapshot(shard_index, None, [], 0, head.sequence, head, None, large_entry_sequence=large_entry_sequence)
+
+
+def check_shard_index(index, ledger, shard_index):
+    """The shard's records have the matches and the results that the whole index gives them."""
+    whole_index = TombstoneIndex(KEY)
+    whole_index.add_entries(ledger.entries, ledger.heads[-1].digest)
+    (rows,) = (compute_shard_indexes(pa.array([user_id for user_id, _ in RECORDS]), ENSEMBLE) == shard_index).nonzero()
+    assert index.head == ledger.heads[-1]
+    for sequence in range(index.sequence + 1):
+        outcomes = []
+        for item in (index, whole_index):
+            matches = item.match_records(USER_HASHES[rows], RECORD_IDS.take(rows), sequence)
+            results = item.create_results(shard_index, sequence // 2, sequence, [matches], b"")
+            is_named = item.may_name_users(USER_HASHES[rows[:40], 0], sequence // 2, sequence)
+            outcomes.append((rows[matches.rows].tolist(), results, is_named))
+        assert outcomes[0] == outcomes[1]
+        assert set(outcomes[0][0]) == set(list_erased_rows(ledger.targets[:sequence])).intersection(rows)
+
+
+@pytest.mark.parametrize("has_directory", [True, False])
+async def test_jobs_read_only_their_shards_of_a_wave_and_the_node_reads_it_once(
+    ledger, tmp_path, monkeypatch, has_directory
+):
+    is_flush_due, flush_entries = asyncio.Event(), TombstoneFollower._flush_entries
+
+    async def flush_when_due(follower):
+        await is_flush_due.wait()
+        await flush_entries(follower)
+
+    monkeypatch.setattr(TombstoneFollower, "_flush_entries", flush_when_due)
+    followers = [TombstoneFollower(ledger, KEY, str(tmp_path) if has_directory else None) for _ in range(4)]
     for follower in followers:
-        await follower.load_index(first_head)
-    ledger.read_count, head = 0, ledger.append_entries(6)
+        await follower.load_index(ledger.heads[-1] if len(ledger.heads) > 1 else ledger.append_entries(3))
+    ledger.read_count, _ = 0, ledger.append_entries(15)
+    for number, follower in enumerate(followers):
+        check_shard_index(await follower.load_shard_index(create_snapshot(ledger, number % 2, 9)), ledger, number % 2)
+    assert ledger.read_count == 0
+
+    is_flush_due.set()
+    await asyncio.gather(*(follower._flush for follower in followers))
     for follower in followers:
-        check_index(await follower.load_index(head), ledger)
+        check_index(await follower.load_shard_index(create_snapshot(ledger, 0, 9)), ledger)
+    assert ledger.read_count == (3 + 15 if has_directory else 15 * len(followers))
+
+
+@pytest.mark.parametrize("case", ["another ensemble", "another chain", "sequence of a lost chain"])
+async def test_job_reads_whole_entries_where_its_shards_part_is_not_sufficient(ledger, case):
+    follower = TombstoneFollower(ledger, KEY, None)
+    await follower.load_index(ledger.append_entries(8))
+    ledger.truncate_chain(5 if case == "another chain" else 8)
+    ledger.append_entries(7)
+    shard_index = MAX_SHARD_COUNT if case == "another ensemble" else 0
+    snapshot = create_snapshot(ledger, shard_index, 99 if case == "sequence of a lost chain" else 10)
+    check_index(await follower.load_shard_index(snapshot), ledger)
+
+
+async def test_starting_processes_of_a_node_read_the_missing_entries_once(ledger, tmp_path):
+    leader = SimpleNamespace(call=AsyncMock(return_value=ledger.append_entries(6)))
+    await asyncio.gather(*(TombstoneFollower(ledger, KEY, str(tmp_path)).catch_up(leader) for _ in range(4)))
     assert ledger.read_count == 6

@@ -32,7 +32,7 @@ from expunge.control.scheduling.adoption import JobAdopter
 from expunge.control.scheduling.dispatcher import Dispatcher
 from expunge.control.scheduling.publication import ModelPublisher
 from expunge.control.shards import ShardTransitions, create_snapshot
-from expunge.control.state.entities import HEADER_KEY, UNREAD_DATA_KEY, Shard
+from expunge.control.state.entities import HEADER_KEY, MAX_SMALL_ENTRY_BYTES, UNREAD_DATA_KEY, Shard
 from expunge.control.state.recovery_report import RecoveryTracker
 from expunge.control.state.skipped_attempts import (
     MAX_SKIPPED_RANGE_COUNT,
@@ -168,6 +168,8 @@ class ControlMachine:
         if entry.parent_head != self.header.ledger_head:
             raise InvariantError(f"the entry does not extend the ledger: {entry.sequence=}, {self.header.ledger_head=}")
         self.header.ledger_head = head
+        if sum(len(erasure.tombstones) for erasure in entry.erasures) > MAX_SMALL_ENTRY_BYTES:
+            self.header.large_entry_sequence = head.sequence
         self.retention.admit_entry(entry)
         self.archive.recent_entries.append(entry)
         self._save_header()

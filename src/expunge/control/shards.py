@@ -78,6 +78,7 @@ def create_snapshot(shard: Shard, kind: JobKind, header: HeaderRecord) -> ShardS
         cutoff_day=record.cutoff_day if is_reset else cutoff_days.get(kind, record.trained_cutoff_day),
         has_failed_audit=shard.awaits_audit_repair,
         is_reset=is_reset,
+        large_entry_sequence=header.large_entry_sequence,
     )
 
 

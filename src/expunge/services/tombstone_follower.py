@@ -4,6 +4,9 @@ Old entries are runs in the node's files, and recent ones are in this process's 
 background task moves them to a file, or finds that another process has. So neither the start-up time nor the private
 memory of a process depends on the cluster's age (journal/decisions/tombstone-runs.md).
 
+A job of the default ensemble does not wait for a wave's entries, of which it needs one shard's part. It reads that from
+the ledger, until the background task has the whole wave (journal/decisions/shard-tombstones.md).
+
 A worker has no directory, and keeps every run in memory.
 
 An index ends exactly at the committed head that the caller names, and is assembled backwards from it, each run by its
@@ -21,14 +24,15 @@ import time
 from collections.abc import AsyncIterator, Sequence
 from typing import Protocol
 
+from expunge.catalog import DEFAULT_ENSEMBLE_ID, get_ensemble_id
 from expunge.data.tombstones.index import TombstoneIndex, check_entries
-from expunge.data.tombstones.runs import TombstoneRun, create_run, group_runs_for_merging, merge_runs
+from expunge.data.tombstones.runs import TombstoneRun, create_run, create_shard_run, group_runs_for_merging, merge_runs
 from expunge.errors import UnavailableError
 from expunge.formats import LedgerEntry, LedgerHead
-from expunge.protocol import GetLedgerHead
+from expunge.protocol import GetLedgerHead, ShardSnapshot
 from expunge.services.leader_client import LeaderCaller
 from expunge.storage.ledger.client import decode_ancestors
-from expunge.storage.ledger.protocol import LedgerItem
+from expunge.storage.ledger.protocol import LedgerItem, ShardEntries
 from expunge.storage.ledger.tombstone_files import TombstoneDirectory, is_run_mapped
 
 logger = logging.getLogger(__name__)
@@ -53,6 +57,8 @@ class EntryReader(Protocol):
     async def read_ancestors(self, after_sequence: int, head: LedgerHead) -> list[LedgerItem]:
         """Return one non-empty page of the chain, in descending order from `head`."""
 
+    async def read_shard_entries(self, after_sequence: int, head: LedgerHead, shard_index: int) -> ShardEntries: ...
+
 
 class TombstoneFollower:
     def __init__(
@@ -66,21 +72,41 @@ class TombstoneFollower:
         self._directory = None if node_directory is None else TombstoneDirectory(node_directory)
         self._lock = asyncio.Lock()
         self._flush: asyncio.Task[None] | None = None
+        # The last head for which a job has read only its shard's tombstones, until a flush starts to load it.
+        self._deferred_head = LedgerHead()
 
-    async def load_index(self, head: LedgerHead) -> TombstoneIndex:
-        """Return the index of exactly the chain that ends with the committed `head`."""
+    async def load_index(self, head: LedgerHead, *, prefers_files: bool = False) -> TombstoneIndex:
+        """Return the index of exactly the chain that ends with the committed `head`.
+
+        With `prefers_files`, a process without runs leaves the read of any missing entry to one process of the node.
+        """
         if (runs := self._select_runs(head)) is None:
             async with self._lock:
                 if (runs := self._select_runs(head)) is None:
-                    runs = self.runs = await self._load_runs(head)
+                    runs = self.runs = await self._load_runs(head, 0 if prefers_files else MAX_DIRECT_ENTRIES)
             self._start_flush_if_due()
         return TombstoneIndex(self._key, runs)
+
+    async def load_shard_index(self, snapshot: ShardSnapshot) -> TombstoneIndex:
+        """Like `load_index`, but the index may lack tombstones of users outside the shard of `snapshot`."""
+        head, known_head = snapshot.ledger_head, self._get_head()
+        lacks_large_entry = known_head.sequence < snapshot.large_entry_sequence <= head.sequence
+        is_listed = get_ensemble_id(snapshot.shard_index) == DEFAULT_ENSEMBLE_ID
+        if lacks_large_entry and is_listed and head.sequence - known_head.sequence <= MAX_DIRECT_ENTRIES:
+            reply = await self._ledger.read_shard_entries(known_head.sequence, head, snapshot.shard_index)
+            if (runs := self._select_runs(reply.parent)) is not None:
+                for entry in reply.entries:
+                    check_entries([entry], entry.sequence - 1, self._key)
+                self._deferred_head = head
+                self._start_flush_if_due()
+                return TombstoneIndex(self._key, [*runs, create_shard_run(reply.parent, head, reply.entries)])
+        return await self.load_index(head)
 
     async def catch_up(self, leader: LeaderCaller) -> None:
         """Load the current index, however long the leader and the ledger take, so that no request has to."""
         while True:
             try:
-                await self.load_index(await leader.call(GetLedgerHead()))
+                await self.load_index(await leader.call(GetLedgerHead()), prefers_files=True)
                 return
             except UnavailableError as error:
                 logger.warning("cannot load the tombstones: %s", error)
@@ -106,12 +132,12 @@ class TombstoneFollower:
                 return [*self.runs[:index], prefix]
         return None
 
-    async def _load_runs(self, head: LedgerHead) -> list[TombstoneRun]:
+    async def _load_runs(self, head: LedgerHead, max_missing_count: int) -> list[TombstoneRun]:
         self.runs = list(itertools.takewhile(lambda run: not run.is_damaged, self.runs))
         is_near = bool(self.runs) and head.sequence - self._get_head().sequence <= MAX_DIRECT_ENTRIES
         if is_near or self._directory is None:
             return await self._extend_runs(head)
-        if self._directory.count_missing_entries(head.sequence) <= MAX_DIRECT_ENTRIES:
+        if self._directory.count_missing_entries(head.sequence) <= max_missing_count:
             return await self._assemble_runs(self._directory, head, should_store=False)
         return await self._store_runs(self._directory, head)
 
@@ -135,16 +161,23 @@ class TombstoneFollower:
         entry_count = sum(header.head.sequence - header.parent.sequence for header in headers)
         tombstone_count = sum(header.tombstone_count for header in headers)
         is_due = entry_count > MAX_PRIVATE_ENTRIES or tombstone_count > MAX_PRIVATE_TOMBSTONES
-        if is_due and self._flush is None and self._directory is not None:
-            self._flush = asyncio.create_task(self._flush_private_entries(self._directory))
+        if self._flush is None and (self._deferred_head.sequence or (is_due and self._directory is not None)):
+            self._flush = asyncio.create_task(self._flush_entries())
 
-    async def _flush_private_entries(self, directory: TombstoneDirectory) -> None:
+    async def _flush_entries(self) -> None:
+        """Move the private entries to files, together with those through `_deferred_head`."""
         await asyncio.sleep(FLUSH_DELAY_SECONDS * random.uniform(1, 2))
+        head = max(self._get_head(), self._deferred_head, key=lambda head: head.sequence)
+        self._deferred_head = LedgerHead()
         try:
-            runs = await self._store_runs(directory, self._get_head())
+            if self._directory is None:
+                await self.load_index(head)
+                return
+            runs = await self._store_runs(self._directory, head)
             async with self._lock:
-                head, self.runs = self._get_head(), runs
-                self.runs = await self._extend_runs(head)
+                last_head, self.runs = self._get_head(), runs
+                if last_head.sequence > head.sequence:
+                    self.runs = await self._extend_runs(last_head)
         except UnavailableError as error:
             logger.warning("cannot move recent tombstones to a file: %s", error)
 

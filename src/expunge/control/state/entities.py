@@ -34,6 +34,8 @@ RESULT_PREFIX = "result/"
 UNREAD_DATA_KEY = "unread-data"
 # NumPy decodes shard indexes faster from this size on.
 _MIN_VECTORIZED_BYTES = 512
+# A larger ledger entry is a large one: a job reads only its shard's part, and a ledger node limits the rate of others.
+MAX_SMALL_ENTRY_BYTES = 128 * 1024
 
 
 class HeaderRecord(Struct, array_like=True):
@@ -53,6 +55,8 @@ class HeaderRecord(Struct, array_like=True):
     # If above `cutoff_day`, it takes effect once the ledger archive has the entry `unarchived_cutoff_sequence`.
     unarchived_cutoff_day: int = 0
     unarchived_cutoff_sequence: int = 0
+    # See ShardSnapshot. It affects only the speed of jobs, so a recovery need not correct it.
+    large_entry_sequence: int = 0
 
 
 class ShardRecord(Struct, array_like=True):

@@ -96,8 +96,8 @@ def check_entries(entries: Sequence[LedgerEntry], parent_sequence: int, key: byt
 class TombstoneIndex:
     """The tombstones of all ledger entries. A tombstone's position is its number in ledger order.
 
-    Whether a record is erased depends on its hashes alone. The shard indexes in a ledger entry describe one shard
-    layout, so they only say which shard reports on a tombstone, and never which tombstones a shard applies.
+    Whether a record is erased depends on its hashes alone. The shard indexes in a ledger entry describe only the
+    default ensemble's layout, so they say which shard reports on a tombstone, and no lookup depends on them.
 
     A sequence that is passed to a method names an entry of the chain that ends with `head`. A method that reads a
     damaged row raises UnavailableError. Threads may query at the same time.
@@ -110,6 +110,10 @@ class TombstoneIndex:
         self._runs = list(runs)
         # The last result of `_list_ranges`, which a job needs for each segment, after its runs and its arguments.
         self._last_ranges: tuple[tuple[list[TombstoneRun], int, int], list[_RunRange]] | None = None
+
+    @property
+    def runs(self) -> Sequence[TombstoneRun]:
+        return self._runs
 
     @property
     def head(self) -> LedgerHead:

@@ -160,19 +160,31 @@ def get_targets(words: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
 
 def create_run(entries: Sequence[LedgerEntry], head_digest: bytes) -> TombstoneRun:
     """Return the run of one or more consecutive `entries`, the last of which has `head_digest`."""
+    digests = [*(entry.parent_digest for entry in entries[1:]), head_digest]
+    head = LedgerHead(entries[-1].sequence, head_digest)
+    return _create_run(entries[0].parent_head, head, entries, list(map(_get_digest_prefix, digests)))
+
+
+def create_shard_run(parent: LedgerHead, head: LedgerHead, entries: Sequence[LedgerEntry]) -> TombstoneRun:
+    """Return a run with only the `entries` of one shard. It serves one job, and must never be stored or merged."""
+    return _create_run(parent, head, entries, 0)
+
+
+def _create_run(
+    parent: LedgerHead, head: LedgerHead, entries: Sequence[LedgerEntry], digest_prefixes: list[int] | int
+) -> TombstoneRun:
     erasures = [erasure for entry in entries for erasure in entry.erasures]
     counts = np.array([len(erasure.tombstones) // TOMBSTONE_BYTES for erasure in erasures], np.int64)
+    sequences = np.array([entry.sequence for entry in entries for _ in entry.erasures], np.int64)
     words = np.frombuffer(b"".join(erasure.tombstones for erasure in erasures), "<u8").reshape(-1, 4)
     origins = np.empty(len(words), _ORIGIN_TYPE)
-    origins["sequence"] = np.array([entry.sequence for entry in entries for _ in entry.erasures]).repeat(counts)
+    origins["sequence"] = sequences.repeat(counts)
     origins["erasure_index"] = np.arange(len(erasures)).repeat(counts)
     origins["shard_index"] = np.frombuffer(b"".join(erasure.shard_indexes for erasure in erasures), "<u2")
     erasure_rows = np.array([(erasure.id.encode(), erasure.received_at, 0, 0) for erasure in erasures], _ERASURE_TYPE)
-    entry_rows = np.empty(len(entries), _ENTRY_TYPE)
-    digests = [*(entry.parent_digest for entry in entries[1:]), head_digest]
-    entry_rows["digest_prefix"] = list(map(_get_digest_prefix, digests))
-    entry_rows["erasure_count"] = np.cumsum([len(entry.erasures) for entry in entries])
-    parent, head = entries[0].parent_head, LedgerHead(entries[-1].sequence, head_digest)
+    entry_rows = np.empty(head.sequence - parent.sequence, _ENTRY_TYPE)
+    entry_rows["digest_prefix"] = digest_prefixes
+    entry_rows["erasure_count"] = sequences.searchsorted(np.arange(parent.sequence, head.sequence) + 1, "right")
     return _index_rows(parent, head, words, origins, erasure_rows, entry_rows)
 
 

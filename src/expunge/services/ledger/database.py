@@ -1,6 +1,7 @@
 """One node's copy of the ledger, in SQLite. The methods block, and one thread calls them all."""
 
 import contextlib
+import itertools
 import os
 import secrets
 import sqlite3
@@ -8,11 +9,13 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any
 
+from expunge.control.state.entities import MAX_SMALL_ENTRY_BYTES
 from expunge.data.tombstones.sealing import HistoryCipher
 from expunge.errors import DiskFullError, UnavailableError
 from expunge.format_versions import LEDGER_DATABASE_FORMAT
 from expunge.migrations.ledger_database_v1 import seal_stored_histories
 from expunge.storage.disk.durability import create_directory, sync_path
+from expunge.storage.ledger.client import get_entry_key_range, select_ancestors
 from expunge.storage.ledger.protocol import (
     MAX_PAGE_BYTES,
     MAX_PAGE_ITEMS,
@@ -24,6 +27,7 @@ from expunge.storage.ledger.protocol import (
     ItemPage,
     LedgerItem,
     ListChanges,
+    ReadEntries,
     ReadItemRange,
     Snapshot,
     create_item,
@@ -231,10 +235,22 @@ class LedgerDatabase:
         return _create_page(rows[key] for key in keys if key in rows)
 
     def read_range(self, request: ReadItemRange) -> ItemPage:
-        order = "DESC" if request.is_descending else "ASC"
-        query = f"{_SELECT_ITEMS} WHERE key >= ? AND key < ? ORDER BY key {order}"
+        query = f"{_SELECT_ITEMS} WHERE key >= ? AND key < ? ORDER BY key"
         with contextlib.closing(self._connection.execute(query, (request.start, request.end))) as rows:
             return _create_page(rows, min(request.max_count, MAX_PAGE_ITEMS))
+
+    def read_entries(self, request: ReadEntries) -> list[LedgerItem]:
+        # SQLite has the length of a value without reading it.
+        query = (
+            "SELECT row_id, key, rank, checksum, CASE WHEN is_omitted THEN NULL ELSE value END, is_omitted FROM"
+            " (SELECT *, NOT ? AND length(value) > ? AS is_omitted FROM items WHERE key >= ? AND key < ?)"
+            " ORDER BY key DESC"
+        )
+        bounds = get_entry_key_range(request.after_sequence, request.head)
+        parameters = (request.includes_large_entries, MAX_SMALL_ENTRY_BYTES, *bounds)
+        with contextlib.closing(self._connection.execute(query, parameters)) as rows:
+            page = _create_page(row[:-1] for row in itertools.takewhile(lambda row: not row[-1], rows))
+        return select_ancestors(page.items, request.head)
 
     def get_position(self) -> ChangeCursor:
         return ChangeCursor(self._session_id, self._last_row_id)

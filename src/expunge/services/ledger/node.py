@@ -21,6 +21,7 @@ from expunge.control.quorum.start_rule import is_disk_current
 from expunge.errors import ExpungeError, InvalidInputError, InvariantError, QuorumChangedError, UnavailableError
 from expunge.protocol import Request
 from expunge.services.ledger.database import DamagedLedgerError, LedgerDatabase, translate_errors
+from expunge.services.ledger.entry_reads import EntryReads
 from expunge.services.ledger.snapshot import SnapshotSource, download_snapshot
 from expunge.services.readiness import Readiness
 from expunge.storage.ledger.client import LOST_MAJORITY_KEY, MIN_RECOVERY_SECONDS, WATERMARK_KEY
@@ -33,8 +34,10 @@ from expunge.storage.ledger.protocol import (
     LedgerItem,
     ListChanges,
     OpenSnapshot,
+    ReadEntries,
     ReadItemRange,
     ReadItems,
+    ReadShardEntries,
     ReadSnapshot,
     WriteItems,
     create_item,
@@ -72,6 +75,7 @@ class LedgerNode:
         self._trusts_disk = trusts_disk
         self._database = LedgerDatabase(directory, tombstone_key)
         self._snapshots = SnapshotSource(self._database)
+        self._entry_reads = EntryReads(lambda read: self._answer_client(read, self._database.read_entries, read))
         self._pool = pool
         self._name = name
         self._view = view
@@ -87,6 +91,8 @@ class LedgerNode:
             WriteItems: lambda request: self._answer_client(request, self._write_intact_items, request.items),
             ReadItems: lambda request: self._answer_client(request, database.read_items, request.keys),
             ReadItemRange: lambda request: self._answer_client(request, database.read_range, request),
+            ReadEntries: self._entry_reads.read_entries,
+            ReadShardEntries: self._entry_reads.read_shard_entries,
             GetQuorum: self._get_quorum,
             GetLedgerReport: self._create_report,
             ListChanges: lambda request: self._answer(is_open, self._list_changes, request),
@@ -121,6 +127,7 @@ class LedgerNode:
                 self._database.check_file()  # A failure restarts the process, which then catches up.
                 self._call_database(self._database.scrub_rows)
                 self._call_database(self._snapshots.close_expired_snapshot)
+                self._entry_reads.drop_old_entries()
                 await asyncio.sleep(_MERGE_INTERVAL_SECONDS)
             raise self._damage
 
@@ -252,7 +259,10 @@ class LedgerNode:
         return LedgerReport(generation, frozenset(names))
 
     async def _answer_client(
-        self, request: WriteItems | ReadItems | ReadItemRange, function: Callable[[Any], Result], argument: object
+        self,
+        request: WriteItems | ReadItems | ReadItemRange | ReadEntries,
+        function: Callable[[Any], Result],
+        argument: object,
     ) -> Result:
         await self._is_caught_up.wait()
         # No await follows this check, so a peer that has seen this generation has seen every write of an earlier one.

@@ -1,4 +1,4 @@
-"""Reads the tombstones of a trainer's audits from the ledger nodes, past the node's cache and files."""
+"""Reads the tombstones of a trainer's audits from the ledger's verified entries, and not from the node's files."""
 
 import asyncio
 

@@ -14,6 +14,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from expunge.catalog import DEFAULT_ENSEMBLE_ID, EnsembleDefinition, create_default_catalog, is_plug_in
 from expunge.config import ProcessSettings
 from expunge.control.state.deltas import compute_nodes_digest
+from expunge.data.tombstones.index import TombstoneIndex
 from expunge.errors import AttemptClosedError, ExpungeError, InvariantError, UnavailableError
 from expunge.formats import LedgerHead, ObjectReference
 from expunge.models.base import Model
@@ -43,7 +44,6 @@ from expunge.services.trainer.compute_lock import ComputeLock
 from expunge.services.trainer.plug_in_runner import PlugInJob, PlugInRunner, UnusableModelError, check_plug_in
 from expunge.services.trainer.segment_patches import SegmentPatcher
 from expunge.services.trainer.slot import Slot
-from expunge.storage.ledger.client import Ledger
 from expunge.storage.objects.backends import open_object_store
 from expunge.storage.objects.interface import ObjectStore
 from expunge.storage.objects.io_classes import IoClass
@@ -271,14 +271,14 @@ class Trainer:
         def open_local_state() -> contextlib.AbstractContextManager[TrainingState]:
             return contextlib.nullcontext(LocalTrainingState(ensemble.specification, self._models[ensemble.id]))
 
-        head, is_audit = job.snapshot.ledger_head, job.kind == "audit"
+        tombstones, audit_tombstones = await self._load_tombstones(job)
         context = JobContext(
             job=job,
             specification=ensemble.specification,
             open_state=plug_in_job.open_state if plug_in_job else open_local_state,
             objects=objects,
-            tombstones=await self._follower.load_index(LedgerHead() if is_audit else head),
-            audit_tombstones=await self._audit_ledger.load_tombstones(head) if is_audit else AuditTombstones(),
+            tombstones=tombstones,
+            audit_tombstones=audit_tombstones,
             commit_checkpoints=commit_checkpoints,
             announce_end=announce_end if job.should_announce_end and not job.is_pipelined else lambda: None,
             # Pipelined jobs exclude each other by the compute lock, and a second shared lock could deadlock with it.
@@ -313,6 +313,14 @@ class Trainer:
                 plug_in_job.abort()
             if not future.done():
                 loop.call_later(CANCELLATION_TIMEOUT_SECONDS, self._stop_if_running, future, job.attempt_id)
+
+    async def _load_tombstones(self, job: Job) -> tuple[TombstoneIndex, AuditTombstones]:
+        head = job.snapshot.ledger_head
+        if job.kind == "audit":
+            return await self._follower.load_index(LedgerHead()), await self._audit_ledger.load_tombstones(head)
+        if job.kind == "copy":  # It also filters the markers that the shard has inherited, which are of any user.
+            return await self._follower.load_index(head), AuditTombstones()
+        return await self._follower.load_shard_index(job.snapshot), AuditTombstones()
 
     def _stop_if_running(self, future: Future[Request[None]], attempt_id: int) -> None:
         if not future.done():
@@ -350,8 +358,8 @@ async def run_trainer(settings: ProcessSettings, stop: asyncio.Event) -> None:
     cluster = settings.config.cluster
     pool = RpcPool(settings.secrets.internal_token, cluster.tls)
     object_store = open_object_store(settings, pool)
-    view = open_quorum_view(settings)
-    ledger, audit_ledger = NodeLedger(pool, view, settings.node), AuditLedger(Ledger(pool, view))
+    ledger = NodeLedger(pool, open_quorum_view(settings), settings.node)
+    audit_ledger = AuditLedger(ledger)
     follower = TombstoneFollower(ledger, bytes.fromhex(settings.secrets.tombstone_key), settings.node_directory)
     try:
         leader = AgentLeaderClient(pool, settings)

@@ -25,6 +25,7 @@ from expunge.services.worker.protocol import (
     RelayRound,
     derive_relay_token,
 )
+from expunge.storage.ledger.protocol import ReadShardEntries
 from expunge.storage.metadata.backends import open_metadata_store
 from expunge.storage.metadata.interface import MetadataStore
 from expunge.storage.objects.interface import ObjectStore, check_digest
@@ -62,6 +63,9 @@ class WorkerRelay:
             GetObjectRange: self._get_object_range,
             PutObject: self._put_object,
             ReadCachedAncestors: lambda request: self._ledger.read_ancestors(request.after_sequence, request.head),
+            ReadShardEntries: lambda request: self._ledger.read_shard_entries(
+                request.after_sequence, request.head, request.shard_index
+            ),
             ReadServingKeys: self._read_serving_keys,
             RelayRound: lambda round_: self._grantors.collect_replies(round_.request),
             GetTokenDigests: self._get_token_digests,

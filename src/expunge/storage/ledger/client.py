@@ -32,8 +32,11 @@ from expunge.storage.ledger.protocol import (
     VERSION_PREFIX,
     GetQuorum,
     LedgerItem,
+    ReadEntries,
     ReadItemRange,
     ReadItems,
+    ReadShardEntries,
+    ShardEntries,
     WriteItems,
     create_item,
     get_prefix_end,
@@ -46,8 +49,10 @@ from expunge.transport.rpc import RpcPool
 Result = TypeVar("Result")
 
 _TIMEOUT_SECONDS = 5
-# A wave's entry is megabytes, and every node reads it at once. A shorter delay would multiply those reads.
 _HEDGE_SECONDS = 0.25
+# A read of a large entry waits for those of other clients, and each hedge would add to their wait.
+_LARGE_READ_TIMEOUT_SECONDS = 30
+_LARGE_READ_HEDGE_SECONDS = 2
 # No node answers sooner than this after it has lost writes. A supervisor waits as long before it restarts a process.
 MIN_RECOVERY_SECONDS = 1
 WATERMARK_KEY = "mark"
@@ -71,6 +76,21 @@ def _get_entry_prefix(sequence: int) -> str:
 
 def _get_entry_key(head: LedgerHead) -> str:
     return _get_entry_prefix(head.sequence) + head.digest.hex()
+
+
+def get_entry_key_range(after_sequence: int, head: LedgerHead) -> tuple[str, str]:
+    """Return the bounds of the keys of the chain after `after_sequence` through `head`. Other chains lie there too."""
+    return _get_entry_prefix(after_sequence + 1), get_prefix_end(_get_entry_key(head))
+
+
+def select_ancestors(items: Iterable[LedgerItem], head: LedgerHead) -> list[LedgerItem]:
+    """Return those of `items`, which are in descending order, that form a chain from `head`."""
+    ancestors = []
+    for item in items:
+        if item.key == _get_entry_key(head) and compute_digest(item.value) == head.digest:
+            ancestors.append(item)
+            head = get_parent_head(item)
+    return ancestors
 
 
 def create_entry_item(entry: LedgerEntry) -> LedgerItem:
@@ -164,11 +184,11 @@ class _MemberConnection(NamedTuple):
     pool: RpcPool
     view: QuorumView
 
-    async def call(self, request: Request[Result]) -> Result:
+    async def call(self, request: Request[Result], timeout_seconds: float = _TIMEOUT_SECONDS) -> Result:
         host, port = self.node.host, self.node.get_port("ledger")
         try:
             request = replace(request, quorum_generation=self.generation)
-            return await self.pool.call(host, port, request, _TIMEOUT_SECONDS)
+            return await self.pool.call(host, port, request, timeout_seconds)
         except QuorumChangedError:
             self.view.adopt_quorum(await self.pool.call(host, port, GetQuorum(), _TIMEOUT_SECONDS))
             raise
@@ -283,22 +303,39 @@ class Ledger:
                 return
 
     async def read_ancestors(self, after_sequence: int, head: LedgerHead) -> list[LedgerItem]:
-        """Return one page of the chain, in descending order from `head`."""
-        start, end = _get_entry_prefix(after_sequence + 1), get_prefix_end(_get_entry_key(head))
+        """Return one non-empty page of the chain, in descending order from `head`."""
+        if items := await self.read_small_ancestors(after_sequence, head):
+            return items
 
-        async def read_node(member: _MemberConnection) -> tuple[NodeConfig, list[LedgerItem]]:
-            entries: list[LedgerItem] = []
-            expected = head
-            for item in (await member.call(ReadItemRange(start, end, is_descending=True))).items:
-                if item.key == _get_entry_key(expected) and compute_digest(item.value) == expected.digest:
-                    entries.append(item)
-                    expected = get_parent_head(item)
-            if not entries:
+        async def read_node(member: _MemberConnection) -> list[LedgerItem]:
+            page = await member.call(ReadEntries(after_sequence, head, True), _LARGE_READ_TIMEOUT_SECONDS)
+            if not (ancestors := select_ancestors(page, head)):
                 raise UnavailableError(f"{member.node.name} lacks the ledger entry with sequence={head.sequence}")
-            return member.node, entries
+            return ancestors
 
-        self._preferred_node, entries = (await self._call_members(read_node, "one"))[0]
-        return entries
+        return await self._read_one_member(read_node, _LARGE_READ_HEDGE_SECONDS)
+
+    async def read_small_ancestors(self, after_sequence: int, head: LedgerHead) -> list[LedgerItem]:
+        """Like `read_ancestors`, but the page is empty if `head` is a large entry, or the answering node lacks it."""
+        request = ReadEntries(after_sequence, head, False)
+        return select_ancestors(await self._read_one_member(lambda member: member.call(request)), head)
+
+    async def read_shard_entries(self, after_sequence: int, head: LedgerHead, shard_index: int) -> ShardEntries:
+        request = ReadShardEntries(after_sequence, head, shard_index)
+        return await self._read_one_member(lambda member: member.call(request))
+
+    async def _read_one_member(
+        self,
+        read_node: Callable[[_MemberConnection], Coroutine[Any, Any, Result]],
+        hedge_seconds: float = _HEDGE_SECONDS,
+    ) -> Result:
+        async def read_named_node(member: _MemberConnection) -> tuple[NodeConfig, Result]:
+            return member.node, await read_node(member)
+
+        self._preferred_node, result = (await self._call_members(read_named_node, "one", hedge_seconds=hedge_seconds))[
+            0
+        ]
+        return result
 
     async def read_items(self, keys: list[str]) -> list[LedgerItem]:
         async def read_node(member: _MemberConnection) -> list[LedgerItem]:
@@ -322,6 +359,7 @@ class Ledger:
         call: Callable[[_MemberConnection], Coroutine[Any, Any, Result]],
         required: Literal["one", "majority", "all"],
         detach_task: Callable[[asyncio.Task[Any]], object] = asyncio.Task.cancel,
+        hedge_seconds: float = _HEDGE_SECONDS,
     ) -> list[Result]:
         """Return the results of the `required` members of one generation. A change of the quorum repeats the calls."""
         while True:
@@ -336,7 +374,7 @@ class Ledger:
                         required
                     ],
                     initial_count=1 if required == "one" else len(nodes),
-                    hedge_seconds=_HEDGE_SECONDS,
+                    hedge_seconds=hedge_seconds,
                     detach_task=detach_task,
                 )
             except QuorumError:

@@ -13,9 +13,9 @@ from blake3 import blake3
 
 from expunge.config import Quorum
 from expunge.control.quorum.changes import LedgerReport
-from expunge.formats import Message
+from expunge.formats import LedgerEntry, LedgerHead, Message
 from expunge.protocol import Request
-from expunge.transport.rpc import BulkRequest
+from expunge.transport.rpc import BulkRead, BulkRequest
 
 MAX_PAGE_ITEMS = 1000
 MAX_PAGE_BYTES = 4 * 1024**2
@@ -88,8 +88,35 @@ class ReadItemRange(BulkRequest[ItemPage], frozen=True):
 
     start: str
     end: str
-    is_descending: bool = False
     max_count: int = MAX_PAGE_ITEMS
+    quorum_generation: int | None = None
+
+
+class ReadEntries(BulkRead[list[LedgerItem]], frozen=True):
+    """Return one page of the chain after `after_sequence`, in descending order from `head`.
+
+    Without `includes_large_entries` it ends before the first large entry. It is also empty if the node lacks `head`.
+    """
+
+    after_sequence: int
+    head: LedgerHead
+    includes_large_entries: bool
+    quorum_generation: int | None = None
+
+
+class ShardEntries(Message, frozen=True):
+    # The entry of the chain at `after_sequence`.
+    parent: LedgerHead
+    # The later entries that list the shard, oldest first, each with only that shard's tombstones.
+    entries: list[LedgerEntry]
+
+
+class ReadShardEntries(BulkRead[ShardEntries], frozen=True):
+    """Return what the chain after `after_sequence` through `head` lists for a shard of the default ensemble."""
+
+    after_sequence: int
+    head: LedgerHead
+    shard_index: int
     quorum_generation: int | None = None
 
 
