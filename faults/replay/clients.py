@@ -97,7 +97,7 @@ class Clients:
             await self.ingest_records(record_count := self._random.choice([1, 5, 30, 100]))
             await asyncio.sleep(record_count / records_per_second)
 
-    async def run_erasures(self, erasures_per_second: float) -> None:
+    async def run_erasures(self, erasures_per_second: float, padding_id_count: int) -> None:
         while self.is_running:
             await asyncio.sleep(self._random.expovariate(erasures_per_second))
             draw = self._random.random()
@@ -106,6 +106,7 @@ class Clients:
                 body = {"records": [{key: records[0][key] for key in ("user_id", "record_id")}]}
             else:
                 body = {"user_ids": sorted({record["user_id"] for record in records})}
+                body["user_ids"] += [f"unknown-{draw}-{index}" for index in range(padding_id_count * (draw < 0.05))]
             if len(self.erasure_tasks) < _MAX_OPEN_ERASURES:
                 self.erasure_tasks.add(task := asyncio.create_task(self._follow_erasure(body)))
                 task.add_done_callback(self.erasure_tasks.discard)

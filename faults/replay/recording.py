@@ -48,6 +48,8 @@ class Options:
     initial_record_count: int = 3000
     records_per_second: float = 100
     erasures_per_second: float = 5
+    padding_id_count: int = 0
+    """Unknown users in one of 20 erasures. From 4,097 on, a job reads only its shard's part of the ledger entry."""
 
 
 class Recording:
@@ -79,7 +81,7 @@ class Recording:
             async with asyncio.TaskGroup() as tasks:
                 for coroutine in (
                     clients.run_ingest(options.records_per_second),
-                    clients.run_erasures(options.erasures_per_second),
+                    clients.run_erasures(options.erasures_per_second, options.padding_id_count),
                     clients.run_exports(),
                     clients.run_sdk_predictions(),
                     clients.run_version_lookups(),
