@@ -305,7 +305,7 @@ class TlsConfig(Section, frozen=True):
 
 
 class S3Config(Section, frozen=True):
-    """The field names, except `ca_file`, are obstore's. Exactly one of S3_CREDENTIAL_SOURCES is set."""
+    """Except `ca_file` and `credentials_file`, the names are obstore's. Exactly one of S3_CREDENTIAL_SOURCES is set."""
 
     # The URL of the service.
     endpoint: str
@@ -333,14 +333,17 @@ class S3Config(Section, frozen=True):
     web_identity_token_file: str = ""
     # A PEM file with authorities that are trusted for `endpoint`, besides those of the system.
     ca_file: str = ""
+    # A JSON file with `access_key_id` and `secret_access_key`. It is read again when it changes.
+    credentials_file: str = ""
 
     def __repr__(self) -> str:
         return f"S3Config({self.endpoint}/{self.bucket}/{self.prefix})"
 
 
-# Static keys, an EC2 instance role, EKS Pod Identity, and a web identity. No endpoint has a default.
+# Static keys, keys in a file, an EC2 instance role, EKS Pod Identity, and a web identity. No endpoint has a default.
 S3_CREDENTIAL_SOURCES = (
     ("access_key_id", "secret_access_key"),
+    ("credentials_file",),
     ("metadata_endpoint",),
     ("container_credentials_full_uri", "container_authorization_token_file"),
     ("sts_endpoint", "role_arn", "web_identity_token_file"),
@@ -434,6 +437,20 @@ class Config(Section, frozen=True):
         return TrainingSpecification(ensemble, self.model)
 
 
+Scope = Literal["predict", "ingest", "erase", "monitor", "export", "worker", "admin"]
+
+
+class NamedToken(Struct, frozen=True, forbid_unknown_fields=True):
+    """The token of one caller."""
+
+    scopes: Annotated[tuple[Scope, ...], Meta(min_length=1)]
+    # Every value is accepted. The last is the newest, and there are several only during a rotation.
+    values: Annotated[tuple[str, ...], Meta(min_length=1)]
+
+    def __repr__(self) -> str:
+        return f"NamedToken({self.scopes})"
+
+
 class Secrets(Struct, frozen=True, kw_only=True):
     """Generated once for a cluster and the same on every node. The keys are 32 bytes in hexadecimal."""
 
@@ -455,6 +472,8 @@ class Secrets(Struct, frozen=True, kw_only=True):
     rotated_names: tuple[str, ...] = ()
     # In PEM, the public part of each earlier `receipt_key`, oldest first.
     retired_receipt_keys: tuple[str, ...] = ()
+    # By the name that an erasure stores as `requested_by`.
+    named_tokens: dict[Name, NamedToken] = field(default_factory=dict)
 
     def list_accepted_values(self, name: str) -> list[str]:
         """Return the value of the field `name`, if it has one, and then the other values of its rotation."""
@@ -493,6 +512,7 @@ class ProcessSettings(Struct, frozen=True, kw_only=True):
     # Set only when `config.cluster.metadata` is "sqlite".
     sqlite_path: str | None = None
     config: Config
+    # As of the start of the process. `transport.secrets_file.get_secrets` returns the current tokens.
     secrets: Secrets
     # The `version` of the model in this machine's build.
     model_version: str = ""
@@ -528,6 +548,8 @@ class ProcessSettings(Struct, frozen=True, kw_only=True):
     cluster_id: str = DEFAULT_CLUSTER_ID
     # The address to which the process binds its ports, if that is not `node.host`.
     listen_host: str | None = None
+    # The file from which `secrets` are reloaded. A worker has none.
+    secrets_file: str | None = None
 
     def get_listen_host(self) -> str:
         return self.listen_host or self.node.host

@@ -121,6 +121,9 @@ class LedgerErasure(Message, frozen=True, omit_defaults=True):
     # See ErasureStatus. Releases through 0.5.0 stored neither.
     deadline_seconds: float | None = None
     requested_at: float | None = None
+    # See ErasureStatus. Releases through 0.7.0 stored neither.
+    requested_by: str | None = None
+    reference: str | None = None
 
 
 class LedgerEntry(Message, frozen=True, omit_defaults=True):
@@ -188,6 +191,9 @@ class ErasureStatus(Message, frozen=True):
     reopened_epoch: int = 0
     # When the copy of the acknowledgment ended, if the deadline passed between `acknowledged_at` and then.
     late_acknowledged_at: float | None = None
+    # The name of the token of the first request, and that request's own label for the erasure.
+    requested_by: str | None = None
+    reference: str | None = None
 
     def get_precedence(self) -> tuple[int, int]:
         """Of two statuses of one erasure, that of the later epoch is current, and then that of the later state."""

@@ -452,6 +452,8 @@ class PollSweep(Request[SweepView], frozen=True):
     disk_list_digest: bytes = b""
     # The Unix time at which the node's certificate expires, if that is soon or past.
     certificate_expiry_time: float | None = None
+    # Why the node keeps the previous content of a file of secrets or certificates.
+    reload_error: str = ""
 
 
 # Gateways
@@ -498,6 +500,9 @@ class ErasureRequest(Message, frozen=True):
     # The caller's own time of the request.
     requested_at: float | None = None
     routes: Routes | None = None
+    # See ErasureStatus.
+    requested_by: str | None = None
+    reference: str | None = None
 
 
 class SubmitErasures(Request[list[ErasureStatus]], frozen=True):
