@@ -146,6 +146,21 @@ class DeferredIdSearch(Struct, frozen=True):
     needs_id_search: bool = False
 
 
+class NodeSecrets(Struct, frozen=True):
+    name: str
+    # Equal on nodes that use the same secrets. None if the node does not answer.
+    fingerprint: str | None
+    # Why the node does not answer, or keeps the previous content of its secrets file.
+    error: str = ""
+    # The node's managed etcd member has yet to restart with the authorities of these secrets.
+    has_outdated_etcd: bool = False
+
+
+class SecretsReport(Struct, frozen=True):
+    cluster_id: str
+    nodes: list[NodeSecrets]
+
+
 class ShardStatus(Struct, frozen=True):
     index: int
     state: Literal["voting", "dropped", "empty"]

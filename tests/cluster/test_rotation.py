@@ -10,7 +10,7 @@ from expunge.cluster.credentials import generate_secrets, read_secrets, write_se
 from expunge.cluster.rotation import rotate_secret
 from expunge.errors import InvalidInputError, UnauthorizedError
 from expunge.privacy.receipt_page import render_page, verify_receipt
-from expunge.services.authorization import Authorizer
+from expunge.services.authorization import Authorizer, compute_gateway_digests
 from tests.support.commands import get_json_output, run_expunge
 from tests.support.machines import NODE_NAMES, MachineCluster
 from tests.support.system import create_records
@@ -45,7 +45,8 @@ def test_retire_without_an_old_value_does_not_report_a_refused_token(tmp_path):
 
 def test_token_that_a_released_file_lacks_works_after_the_first_step():
     secrets = rotate_secret(replace(generate_secrets(), export_token=None), "export_token", "add")
-    assert Authorizer(secrets).get_scope(f"Bearer {secrets.next_values['export_token']}".encode()) == "export"
+    header = f"Bearer {secrets.next_values['export_token']}".encode()
+    assert Authorizer(lambda: compute_gateway_digests(secrets)).check_scope(header, "export").scopes == ("export",)
 
 
 @pytest.mark.parametrize("values", [{"tombstone_key": "0" * 64}, {"token": ""}, {"receipt_key": "x" * 64}])

@@ -42,7 +42,7 @@ from expunge.models.building_blocks import hash_words
 from expunge.models.registry import load_model
 from expunge.privacy.receipt_page import verify_receipt
 from expunge.privacy.signing import InvalidReceiptError, ReceiptSigner
-from expunge.services.authorization import Authorizer
+from expunge.services.authorization import Authorizer, compute_predictor_digests
 from expunge.services.content_encoding import iterate_gzip_chunks
 from expunge.services.predictor.connections import HttpLimits, HttpServer
 from expunge.services.predictor.request_groups import ServedVersion
@@ -174,7 +174,7 @@ class ImmediateBatcher:
 def test_predictor_http(data: bytes, feature_count: int, segment_size: int) -> None:
     status = Mock(**{"get_version.return_value": 1, "is_serving.return_value": True, "count_voters.return_value": 1})
     status.get_catalog.return_value = create_default_catalog(Config().get_specification())
-    routes = Routes(Authorizer(SECRETS), ImmediateBatcher(), status, feature_count)
+    routes = Routes(Authorizer(lambda: compute_predictor_digests(SECRETS)), ImmediateBatcher(), status, feature_count)
     server, output = HttpServer(routes.route_request, HttpLimits(10), Mock()), io.BytesIO()
     connection = server.create_connection()
     connection.connection_made(Mock(write=output.write, is_closing=lambda: False))

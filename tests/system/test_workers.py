@@ -21,7 +21,7 @@ from expunge.config import NodeConfig
 from expunge.errors import ForbiddenError, InvalidInputError, UnauthorizedError
 from expunge.format_versions import PROTOCOL_VERSION
 from expunge.formats import ObjectReference
-from expunge.services.worker.protocol import ENROLLMENT_PATH, Enrollment, PutObject, ReadServingKeys
+from expunge.services.worker.protocol import ENROLLMENT_PATH, Enrollment, PutObject, ReadServingKeys, derive_relay_token
 from expunge.storage.ledger.protocol import ReadItems
 from expunge.transport.rpc import RpcPool
 from tests.support.commands import get_json_output, run_expunge
@@ -185,7 +185,8 @@ async def test_worker_gets_no_other_secret_and_no_other_call(cluster):
     assert not [value for value in msgspec.structs.astuple(secrets) if isinstance(value, str) and value in str(body)]
     enrollment = msgspec.convert(body, Enrollment)
     assert "user id" not in enrollment.training_keys
-    node, pool = enrollment.config.cluster.nodes[0], RpcPool(enrollment.relay_token, None)
+    relay_token = derive_relay_token(secrets.worker_token, enrollment.relay_salt)
+    node, pool = enrollment.config.cluster.nodes[0], RpcPool(relay_token, None)
     for service, request, error_type in [
         ("controller", protocol.GetLedgerHead(), UnauthorizedError),
         ("ledger", ReadItems([]), UnauthorizedError),
@@ -224,8 +225,6 @@ def test_token_is_added_to_a_tls_cluster_and_retiring_it_ends_the_worker(tmp_pat
             assert prediction.scores == compute_expected_scores(records, TEXTS)
 
             rotate_token()
-            cluster.stop_node("a")
-            cluster.start_nodes()
             assert worker.wait(WAIT_SECONDS) == 1
 
 

@@ -11,11 +11,11 @@ import pytest
 from expunge.cluster.credentials import write_certificates
 from expunge.cluster.ports import reserve_ports
 from expunge.config import NodeConfig, TlsConfig
-from expunge.errors import ExpungeError, InvalidInputError, NotLeaderError, UnavailableError
+from expunge.errors import ExpungeError, InvalidInputError, NotLeaderError, UnauthorizedError, UnavailableError
 from expunge.protocol import GetLedgerHead, JobAssignment, PollJobs, ReleasePin, RemoveNode, RequestAudit
 from expunge.transport import rpc
 from expunge.transport.frames import FrameProtocol, encode_body
-from expunge.transport.rpc import BulkRead, BulkRequest, RpcPool, RpcServer
+from expunge.transport.rpc import BulkRead, BulkRequest, Ping, RpcPool, RpcServer
 from tests.support.waiting import wait_until_async
 
 HOST = "127.0.0.1"
@@ -291,3 +291,22 @@ async def test_added_token_reaches_only_its_own_handlers(service, tls):
     with pytest.raises(InvalidInputError, match="does not handle"):
         await pool.call(HOST, service.port, PollJobs("trainer", "node", []), 30)
     await pool.close()
+
+
+async def test_new_token_replaces_the_connection_and_a_retired_one_ends_it(service, tls):
+    accepted_tokens, client_tokens = ["old", "new"], ["old"]
+    service.server.add_tokens(lambda: accepted_tokens, {Echo: service.echo_data, RequestAudit: lambda _: service.term})
+    request = Echo(0, memoryview(b"data"))
+    async with RpcPool(lambda: client_tokens[-1], tls) as pool, RpcPool("old", tls) as outdated_pool:
+        open_call = asyncio.create_task(pool.call(HOST, service.port, RequestAudit(0), 30))
+        for caller in (pool, outdated_pool):
+            await caller.call(HOST, service.port, request, 30)
+        await pool.call(HOST, service.port, Ping(), 30)  # It follows `open_call` on its connection.
+        client_tokens.append("new")
+        accepted_tokens.remove("old")
+        assert await pool.call(HOST, service.port, request, 30) == b"data"
+        await pool.call(HOST, service.port, Ping(), 30)
+        service.term.set_result(7)
+        assert await open_call == 7
+        with pytest.raises(UnauthorizedError):
+            await outdated_pool.call(HOST, service.port, request, 30)

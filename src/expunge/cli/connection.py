@@ -52,7 +52,7 @@ def is_local_cluster_overridden(options: ConnectionOptions) -> bool:
 @dataclass(frozen=True, repr=False)
 class ClusterAddress:
     gateway_urls: str | list[str]
-    token: str
+    token: str | Path
     predictor_urls: list[str] | None = None
     ca_file: str | None = None
 
@@ -60,9 +60,12 @@ class ClusterAddress:
 def find_cluster(options: ConnectionOptions) -> ClusterAddress:
     """Return the cluster that `options` or the environment names."""
     if gateway_urls := _get_environment_urls(options):
-        token = os.environ.get("EXPUNGE_TOKEN")
+        token_file = os.environ.get("EXPUNGE_TOKEN_FILE")
+        if token_file and os.environ.get("EXPUNGE_TOKEN"):
+            raise InvalidInputError("set only one of EXPUNGE_TOKEN and EXPUNGE_TOKEN_FILE")
+        token = Path(token_file) if token_file else os.environ.get("EXPUNGE_TOKEN")
         if not token:
-            raise InvalidInputError("EXPUNGE_GATEWAY_URLS is set, but EXPUNGE_TOKEN is not")
+            raise InvalidInputError("EXPUNGE_GATEWAY_URLS is set, but EXPUNGE_TOKEN is not, nor EXPUNGE_TOKEN_FILE")
         url_text = os.environ.get("EXPUNGE_PREDICTOR_URLS")
         predictor_urls = parse_urls(url_text, "EXPUNGE_PREDICTOR_URLS") if url_text else None
         return ClusterAddress(gateway_urls, token, predictor_urls, os.environ.get("EXPUNGE_CA_FILE"))

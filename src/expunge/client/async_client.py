@@ -187,6 +187,8 @@ class AsyncClient:
     `timeout_seconds` without a successful reply. `min_version` is the initial version token. By default, the first
     prediction has none, so its version is no older than any that another client has received.
 
+    A `token` that is a `Path` names a file with the token. That file and `ca_file` are read again when they change.
+
     `ensemble` is the default of every method that takes one. None stands for the promoted ensemble.
 
     A method refuses an id that a tool has damaged, such as `7.0`, unless its `verbatim_ids` is true.
@@ -195,7 +197,7 @@ class AsyncClient:
     def __init__(
         self,
         gateway_urls: str | Iterable[str],
-        token: str,
+        token: str | os.PathLike[str],
         *,
         predictor_urls: str | Iterable[str] | None = None,
         ca_file: str | os.PathLike[str] | None = None,

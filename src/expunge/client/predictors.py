@@ -111,7 +111,7 @@ class Predictors:
 
     async def _send(self, latency_key: tuple[str | None, int], request: HttpRequest, base_url: str) -> bytes:
         if base_url not in self._node_urls:
-            authorization = self._session.prediction_authorization
+            authorization = self._session.get_prediction_authorization()
             request = request._replace(headers={**request.headers, "Authorization": authorization})
         start_time = time.monotonic()
         reply = None

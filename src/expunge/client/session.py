@@ -17,6 +17,7 @@ import msgspec
 from expunge.api import ErrorBody
 from expunge.client.failover import CertificateError, RetryableError
 from expunge.client.prediction_tokens import derive_prediction_token
+from expunge.client.tokens import Token, watch_token
 from expunge.client.unknown_fields import remove_unknown_fields
 from expunge.errors import (
     ConflictError,
@@ -30,6 +31,7 @@ from expunge.errors import (
     create_error,
 )
 from expunge.transport.tls import create_verifying_context
+from expunge.transport.watched_files import WatchedFiles
 
 JSON_HEADERS = {"Content-Type": "application/json"}
 RETRYABLE_STATUSES = frozenset({408, 409, 429, 502, 503, 504})
@@ -107,13 +109,18 @@ def _create_socket(address: aiohttp.AddrInfoType) -> socket.socket:
 class HttpSession:
     """Keep-alive connections of one event loop. Proxy variables, .netrc, cookies and redirects are ignored."""
 
-    def __init__(self, token: str, ca_file: str | os.PathLike[str] | None) -> None:
-        if not (isinstance(token, str) and token.strip() and token.isascii() and token.strip().isprintable()):
-            raise InvalidInputError("token must be a non-empty string of printable ASCII characters")
-        self._authorization = f"Bearer {token.strip()}"
-        self.prediction_authorization = f"Bearer {derive_prediction_token(token.strip())}"
+    def __init__(self, token: Token, ca_file: str | os.PathLike[str] | None) -> None:
+        """A `token` that is a path, and `ca_file`, are read again when they change."""
+        watched_token = watch_token(token)
+        self._get_authorization = watched_token.derive_value(lambda value: f"Bearer {value}")
+        self.get_prediction_authorization = watched_token.derive_value(
+            lambda value: f"Bearer {derive_prediction_token(value)}"
+        )
         try:
-            self._tls: ssl.SSLContext | bool = create_verifying_context(ca_file=ca_file) if ca_file else True
+            self._authorities = WatchedFiles[ssl.SSLContext | bool](
+                [os.fspath(ca_file)] if ca_file else (),
+                lambda: create_verifying_context(ca_file=ca_file) if ca_file else True,
+            )
         except OSError as error:
             raise InvalidInputError(f"ca_file {ca_file}: {error}") from error
         self._worker_tls: dict[str, ssl.SSLContext] = {}
@@ -122,14 +129,14 @@ class HttpSession:
         """Verify `base_urls`, and no other server, with `ca_certificate`."""
         self._worker_tls = dict.fromkeys(base_urls, _create_tls_context(ca_certificate)) if ca_certificate else {}
 
+    def _get_tls_context(self, base_url: str) -> ssl.SSLContext | bool:
+        return self._worker_tls.get(base_url) or self._authorities.get_value()
+
     @functools.cached_property
     def _session(self) -> aiohttp.ClientSession:
         return aiohttp.ClientSession(
             # With one connection limit, long polls would delay new erasures. `Gateways` limits each route's calls.
-            connector=aiohttp.TCPConnector(
-                limit=0, keepalive_timeout=KEEPALIVE_SECONDS, ssl=self._tls, socket_factory=_create_socket
-            ),
-            headers={"Authorization": self._authorization},
+            connector=aiohttp.TCPConnector(limit=0, keepalive_timeout=KEEPALIVE_SECONDS, socket_factory=_create_socket),
             skip_auto_headers=("Accept", "Accept-Encoding", "User-Agent"),
             cookie_jar=aiohttp.DummyCookieJar(),
             timeout=aiohttp.ClientTimeout(total=None, connect=CONNECT_TIMEOUT_SECONDS),
@@ -144,9 +151,9 @@ class HttpSession:
                 request.method,
                 base_url + request.path,
                 data=data,
-                headers=request.headers,
+                headers={"Authorization": self._get_authorization(), **request.headers},
                 allow_redirects=False,
-                ssl=self._worker_tls.get(base_url, self._tls),
+                ssl=self._get_tls_context(base_url),
             ) as response:
                 if response.status >= 300:
                     raise create_reply_error(base_url, response, await response.read())
@@ -193,9 +200,9 @@ class HttpSession:
             # A worker must not get the client's own token.
             async with self._session.get(
                 f"{base_url}/health/live",
-                headers={"Authorization": self.prediction_authorization},
+                headers={"Authorization": self.get_prediction_authorization()},
                 allow_redirects=False,
-                ssl=self._worker_tls.get(base_url, self._tls),
+                ssl=self._get_tls_context(base_url),
             ) as response:
                 await response.read()  # An unread body would close the connection.
                 return True

@@ -128,7 +128,7 @@ class Client:
     def __init__(
         self,
         gateway_urls: str | Iterable[str],
-        token: str,
+        token: str | os.PathLike[str],
         *,
         predictor_urls: str | Iterable[str] | None = None,
         ca_file: str | os.PathLike[str] | None = None,

@@ -11,15 +11,11 @@ import msgspec
 from expunge.cluster.files import write_private_file
 from expunge.config import NodeConfig, Secrets
 from expunge.errors import InvalidInputError
-from expunge.services.authorization import TOKEN_NAMES
-
-MIN_TOKEN_LENGTH = 16
-_TOKEN_FIELDS = (*TOKEN_NAMES.values(), "internal_token")
-_KEY_FIELDS = ("tombstone_key", "receipt_key")
+from expunge.transport.secrets_file import KEY_FIELDS, TOKEN_FIELDS, parse_secrets
 
 
 def generate_secrets() -> Secrets:
-    return msgspec.convert({name: token_hex(32) for name in _TOKEN_FIELDS + _KEY_FIELDS}, Secrets)
+    return msgspec.convert({name: token_hex(32) for name in TOKEN_FIELDS + KEY_FIELDS}, Secrets)
 
 
 def write_secrets(path: Path, secrets: Secrets) -> None:
@@ -45,20 +41,9 @@ def _encode_secrets(secrets: Secrets) -> bytes:
 
 def read_secrets(path: Path) -> Secrets:
     try:
-        secrets = msgspec.json.decode(path.read_bytes(), type=Secrets)
-    except (OSError, msgspec.DecodeError) as error:
+        return parse_secrets(path.read_bytes())
+    except (OSError, ValueError) as error:
         raise InvalidInputError(f"cannot read the secrets in {path}: {error}") from error
-    if secrets.format_version != 1:
-        raise InvalidInputError(f"{path}: format_version={secrets.format_version} is not supported")
-    if names := {*secrets.next_values, *secrets.previous_values} - {*_TOKEN_FIELDS, "receipt_key"}:
-        raise InvalidInputError(f"{path}: only the tokens and receipt_key can be rotated, not {sorted(names)}")
-    tokens = [token for name in _TOKEN_FIELDS for token in secrets.list_accepted_values(name)]
-    if len(set(tokens)) < len(tokens) or min(map(len, tokens)) < MIN_TOKEN_LENGTH:
-        raise InvalidInputError(f"{path}: the tokens must differ and have at least {MIN_TOKEN_LENGTH} characters")
-    for name in _KEY_FIELDS:
-        if any(len(key) != 64 or key.strip("0123456789abcdef") for key in secrets.list_accepted_values(name)):
-            raise InvalidInputError(f"{path}: {name} must be 64 lowercase hexadecimal digits")
-    return secrets
 
 
 def write_certificates(

@@ -20,7 +20,7 @@ from expunge.protocol import ProbeLeader
 from expunge.services.identity import IDENTITY_KEY
 from expunge.storage.metadata.backends import open_metadata_store
 from expunge.storage.quorum_view import open_quorum_view
-from expunge.transport.rpc import RpcPool
+from expunge.transport.secrets_file import create_internal_pool
 
 PROBE_TIMEOUT_SECONDS = 1.0
 POLL_INTERVAL_SECONDS = 0.2
@@ -91,7 +91,7 @@ def load_initial_config(config_path: Path | None, model_name: str | None = None)
 
 async def fetch_leader_identity(settings: ProcessSettings) -> ClusterIdentity | None:
     """Return the identity of the cluster's leader, or None if no leader answers."""
-    async with RpcPool(settings.secrets.internal_token, settings.config.cluster.tls) as pool:
+    async with create_internal_pool(settings) as pool:
         for node in open_quorum_view(settings).get_quorum().members:
             with suppress(ExpungeError):
                 return await pool.call(node.host, node.get_port("controller"), ProbeLeader(), PROBE_TIMEOUT_SECONDS)

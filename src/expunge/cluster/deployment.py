@@ -3,6 +3,7 @@
 import dataclasses
 import functools
 import hashlib
+import os
 import tomllib
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -47,6 +48,9 @@ from expunge.identity.claims import Location, RestoreMode
 from expunge.storage.archive.location import create_directory_location, create_quorum_location
 from expunge.storage.archive.records import NO_LOCATION
 from expunge.storage.quorum_view import QUORUM_FILE_NAME, QuorumFile, read_quorum_file
+from expunge.transport.rpc import RpcPool
+from expunge.transport.secrets_file import watch_internal_token, watch_secrets_file
+from expunge.transport.watched_files import WatchedFiles
 
 STORED_CLUSTER_FILE_NAME = "specification.json"
 SECRETS_FILE_NAME = "secrets.json"
@@ -95,6 +99,7 @@ DEFAULT_NODE_OPTIONS = NodeOptions()
 class Deployment:
     data_directory: Path
     config: Config
+    # As of the start. `watch_secrets` has the current tokens.
     secrets: Secrets
     # The only node that runs on this machine; None if all do.
     node_name: str | None = None
@@ -120,10 +125,18 @@ class Deployment:
     # The record of the running peer through which this node has found its cluster.
     peer_quorum: Quorum | None = None
 
-    @functools.cached_property
-    def bound_secrets(self) -> Secrets:
-        """The secrets for connections between the processes of this cluster."""
-        return self.secrets.bind_to_cluster(self.cluster_id)
+    def find_secrets_file(self) -> str | None:
+        """Return None before the first start of `expunge up` has written the file."""
+        path = self.data_directory / SECRETS_FILE_NAME
+        return self.config.cluster.secrets_file or (str(path) if os.path.exists(path) else None)
+
+    def watch_secrets(self) -> WatchedFiles[Secrets]:
+        """Return the secrets for connections between the processes of this cluster."""
+        initial = self.secrets.bind_to_cluster(self.cluster_id)
+        return watch_secrets_file(self.find_secrets_file(), self.cluster_id, initial)
+
+    def create_internal_pool(self) -> RpcPool:
+        return RpcPool(watch_internal_token(self.watch_secrets()), self.config.cluster.tls)
 
     @functools.cached_property
     def bucket_prefix(self) -> str | None:
@@ -211,6 +224,7 @@ class Deployment:
         sqlite_path, stored = self.get_sqlite_path(), read_stored_cluster(self.data_directory)
         memory_bytes = count_usable_memory_bytes() // self._count_local_nodes()
         default_archive = None if self.node_name else str(get_default_archive_directory(self.data_directory))
+        secrets, secrets_file = self.watch_secrets().get_value(), self.find_secrets_file()
         return [
             ProcessSettings(
                 role=role,
@@ -219,7 +233,8 @@ class Deployment:
                 node_directory=str(self.data_directory / node.name),
                 sqlite_path=str(sqlite_path) if sqlite_path else None,
                 config=self.config,
-                secrets=self.bound_secrets,
+                secrets=secrets,
+                secrets_file=secrets_file,
                 model_version=stored.model_version if stored else "",
                 model_error=self.model_error,
                 is_restoring=self.is_restoring,
@@ -452,8 +467,10 @@ def load_cluster_config(path: Path) -> Config:
             )
         cluster = replace(cluster, ledger_archive=resolve_path(cluster.ledger_archive))
     for name, section in _list_s3_sections(config).items():
-        if section.ca_file:
-            cluster = replace(cluster, **{name: replace(section, ca_file=resolve_path(section.ca_file))})
+        paths = {
+            key: resolve_path(value) for key in ("ca_file", "credentials_file") if (value := getattr(section, key))
+        }
+        cluster = replace(cluster, **{name: replace(section, **paths)})
     secrets_file = resolve_path(cluster.secrets_file) if cluster.secrets_file else None
     tls, etcd_tls = resolve_tls(cluster.tls), resolve_tls(cluster.etcd_tls)
     return replace(config, cluster=replace(cluster, secrets_file=secrets_file, tls=tls, etcd_tls=etcd_tls))

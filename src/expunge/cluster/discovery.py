@@ -38,6 +38,7 @@ from expunge.errors import InvalidInputError, UnavailableError
 from expunge.storage.archive.records import create_archive_record
 from expunge.storage.archive.search import find_archive
 from expunge.transport.rpc import RpcPool, RpcServer
+from expunge.transport.secrets_file import watch_accepted_tokens
 
 PEER_TIMEOUT_SECONDS = 1.0
 ARCHIVE_TIMEOUT_SECONDS = 5.0
@@ -127,7 +128,7 @@ class _NodeFinder:
 
     async def find_nodes(self) -> Discovery:
         deployment, reporter = self._deployment, WaitReporter()
-        tokens = deployment.bound_secrets.list_accepted_values("internal_token")
+        tokens = watch_accepted_tokens(deployment.watch_secrets())
         server = RpcServer(tokens, deployment.config.cluster.tls, {ExchangePeerReport: self._handle_exchange})
         try:
             await server.start(deployment.get_listen_host(), self._own.node.get_port("supervisor"))
@@ -171,7 +172,7 @@ class _NodeFinder:
             node=own.node,
             node_directory=str(deployment.data_directory / own.node.name),
             config=deployment.config,
-            secrets=deployment.bound_secrets,
+            secrets=deployment.watch_secrets().get_value(),
             quorum=Quorum(0, tuple(map(_create_peer, own.seeds))),
             cluster_id=deployment.cluster_id,
         )
@@ -198,10 +199,6 @@ async def _fetch_reports(pool: RpcPool, addresses: Collection[str], sender: Peer
     return {peer.name: report for peer, report in reports.items()}
 
 
-def _open_pool(deployment: Deployment) -> RpcPool:
-    return RpcPool(deployment.bound_secrets.internal_token, deployment.config.cluster.tls)
-
-
 def _apply_discovery(deployment: Deployment, discovery: Discovery) -> Deployment:
     cluster = replace(deployment.config.cluster, nodes=discovery.nodes)
     check_cluster_config(cluster)
@@ -215,7 +212,7 @@ async def discover_nodes(deployment: Deployment) -> Deployment:
     """Return `deployment` with its cluster's nodes. This waits without a timeout, and writes nothing."""
     if not deployment.config.cluster.seeds:
         return deployment
-    async with _open_pool(deployment) as pool:
+    async with deployment.create_internal_pool() as pool:
         return _apply_discovery(deployment, await _NodeFinder(deployment, pool).find_nodes())
 
 
@@ -228,7 +225,7 @@ async def resolve_restore_deployment(data_directory: Path, config_path: Path) ->
     options = NodeOptions(advertised_address=cluster.seeds[0])
     deployment = resolve_node_deployment(data_directory, config_path, stored_name or "seed", options=options)
     seeds = list(map(format_address, list_seed_nodes(cluster)))
-    async with _open_pool(deployment) as pool:
+    async with deployment.create_internal_pool() as pool:
         try:
             nodes = list_answering_seeds(seeds, await _fetch_reports(pool, seeds, None))
         except UnavailableError as error:

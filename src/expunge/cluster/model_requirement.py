@@ -18,7 +18,7 @@ from expunge.cluster.preparation import BaseAccess, prepare_model
 from expunge.errors import ExpungeError, InvalidInputError
 from expunge.protocol import GetCatalog
 from expunge.services.leader_client import LeaderClient
-from expunge.transport.rpc import RpcPool
+from expunge.transport.secrets_file import create_internal_pool
 
 logger = logging.getLogger(__name__)
 
@@ -66,7 +66,7 @@ async def check_promoted_model(deployment: Deployment) -> bool:
         return True
     # A joining node has not stored the cluster's `model_version` yet.
     settings = replace(deployment.list_processes()[0], model_version=read_model_version(deployment))
-    async with RpcPool(settings.secrets.internal_token, settings.config.cluster.tls) as pool:
+    async with create_internal_pool(settings) as pool:
         try:
             catalog = await LeaderClient(pool, settings).call(GetCatalog(), LEADER_TIMEOUT_SECONDS)
         except ExpungeError:

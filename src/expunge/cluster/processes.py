@@ -20,6 +20,7 @@ from expunge.cluster.fork_server import Launch, Preload
 from expunge.cluster.launcher import ForkedProcess, Launcher
 from expunge.cluster.ports import list_services
 from expunge.config import Config, ProcessSettings, TrainingSpecification
+from expunge.transport.secrets_file import get_secrets
 
 logger = logging.getLogger(__name__)
 
@@ -148,9 +149,11 @@ class SupervisedRole(SupervisedProcess):
         entry_point = "expunge.cluster.role_process:run_supervised_role"
         launch = Launch(entry_point, self.name, self._group_id)
         self._port_reports.clear()
+        # The file may be invalid by now, and the new process then needs its last valid content.
+        settings = msgspec.structs.replace(self.settings, secrets=get_secrets(self.settings))
         with self._open_log() as log_file:
             self._process = process = await self._launcher.start_process(
-                launch, msgspec.json.encode(self.settings), log_file.fileno()
+                launch, msgspec.json.encode(settings), log_file.fileno()
             )
         self._on_pid_change()
         # The channel is reset if the process was killed before it had read its settings.

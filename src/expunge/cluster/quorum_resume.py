@@ -9,7 +9,6 @@ from expunge.config import DEFAULT_CLUSTER_ID
 from expunge.control.quorum.changes import compute_majority_size
 from expunge.errors import InvalidInputError, UnavailableError
 from expunge.storage.quorum_view import DeclareDiskCurrent, ExchangeQuorum
-from expunge.transport.rpc import RpcPool
 
 CALL_TIMEOUT_SECONDS = 3
 
@@ -22,7 +21,7 @@ async def declare_running_disks_current(data_directory: Path) -> list[str]:
     cluster_id = stored.cluster_id or DEFAULT_CLUSTER_ID
     deployment = Deployment(data_directory, stored.config, secrets, stored.node_name, cluster_id=cluster_id)
     quorum = await fetch_current_quorum(deployment)
-    async with RpcPool(deployment.bound_secrets.internal_token, stored.config.cluster.tls) as pool:
+    async with deployment.create_internal_pool() as pool:
         nodes = await pool.call_nodes(quorum.members, "supervisor", ExchangeQuorum(quorum), CALL_TIMEOUT_SECONDS)
         if len(nodes) < compute_majority_size(len(quorum.members)):
             absent_names = [node.name for node in quorum.members if node not in nodes]

@@ -47,7 +47,7 @@ class QuorumSynchronizer:
         # How often `quorum` has proved to be from an abandoned history. A process cannot follow such a change.
         self.abandoned_record_count = 0
         self.is_disk_declared_current = False
-        self.pool = RpcPool(deployment.bound_secrets.internal_token, deployment.config.cluster.tls)
+        self.pool = deployment.create_internal_pool()
         self._deployment = deployment
         self._file_lock = asyncio.Lock()
         self._start_commit_deadline = 0.0
@@ -225,7 +225,7 @@ async def fetch_quorum_records(pool: RpcPool, quorum: Quorum, nodes: Iterable[No
 async def fetch_current_quorum(deployment: Deployment) -> Quorum:
     """Return the newest record of any running node, for a command that runs beside them."""
     quorum = deployment.read_quorum()
-    async with RpcPool(deployment.bound_secrets.internal_token, deployment.config.cluster.tls) as pool:
+    async with deployment.create_internal_pool() as pool:
         nodes = {*deployment.config.cluster.nodes, *quorum.members}
         records = await fetch_quorum_records(pool, quorum, nodes)
     return select_newest_quorum(quorum, records.values())

@@ -1,4 +1,4 @@
-"""Replaces tokens and the receipt key in three steps, with a rolling restart after each.
+"""Replaces tokens and the receipt key in three steps, each of which the nodes load from the file.
 
 Nodes run with the secrets of two consecutive steps at once, so each step uses only a value that the one before it
 already accepts: `add` accepts the new value, `switch` uses it, and `retire` stops accepting the old one.

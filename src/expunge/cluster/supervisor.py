@@ -41,6 +41,7 @@ logger = logging.getLogger(__name__)
 
 START_TIMEOUT_SECONDS = 120.0
 MAX_START_FAILURES = 5
+SECRETS_POLL_SECONDS = 0.5
 MAX_OPEN_FILES = 65536
 STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
 # Each stage drains with the help of the later ones: a predictor releases its lease at the grantors, for example.
@@ -58,7 +59,8 @@ class Supervisor:
         self._etcd_members: dict[NodeConfig, ManagedEtcd] = {}
         self._synchronizer = QuorumSynchronizer(deployment)
         self._bucket_confirmer = BucketConfirmer(deployment, self._synchronizer)
-        self._pid_changed = asyncio.Event()
+        self._secrets = deployment.watch_secrets()
+        self._description_changed = asyncio.Event()
 
     @asynccontextmanager
     async def run_processes(self) -> AsyncIterator[None]:
@@ -73,7 +75,7 @@ class Supervisor:
                 )
                 await servers.enter_async_context(server)
             await servers.enter_async_context(self._bucket_confirmer)
-            jobs = [self._bucket_confirmer.repeat_checks(), self._rotate_logs()]
+            jobs = [self._bucket_confirmer.repeat_checks(), self._rotate_logs(), self._follow_secrets()]
             if self._deployment.node_name is not None:
                 jobs.append(self._synchronizer.follow_peers())
             sqlite_path = self._deployment.get_sqlite_path()
@@ -102,8 +104,8 @@ class Supervisor:
             write_private_file(path, msgspec.json.encode(self.describe_cluster()), is_durable=False)
             on_ready(self.describe_cluster())
             while True:
-                await self._pid_changed.wait()
-                self._pid_changed.clear()
+                await self._description_changed.wait()
+                self._description_changed.clear()
                 try:
                     write_private_file(path, msgspec.json.encode(self.describe_cluster()), is_durable=False)
                 except OSError as error:
@@ -116,7 +118,7 @@ class Supervisor:
             process.send_signal(signal.SIGKILL)
 
     def describe_cluster(self) -> ClusterDescription:
-        cluster, secrets = self._deployment.config.cluster, self._deployment.secrets
+        cluster, secrets = self._deployment.config.cluster, self._secrets.get_value()
         return ClusterDescription(
             gateway_urls=cluster.list_urls("gateway"),
             predictor_urls=cluster.list_urls("predictor"),
@@ -174,15 +176,17 @@ class Supervisor:
             await self._stop_processes(obsolete)
             for process in obsolete:
                 del self._processes[process]
-                self._pid_changed.set()
+                self._description_changed.set()
             self._start_missing_processes(task_group, group)
 
     def _create_process(self, settings: ProcessSettings, group: ProcessGroup) -> SupervisedProcess:
         if settings.role != "etcd":
-            return SupervisedRole(settings, group.id, self._pid_changed.set, self._launcher)
+            return SupervisedRole(settings, group.id, self._description_changed.set, self._launcher)
         from expunge.cluster.etcd.member import ManagedEtcd  # gRPC takes about 0.3 s to import.
 
-        self._etcd_members[settings.node] = ManagedEtcd(settings, group.id, self._pid_changed.set, self._synchronizer)
+        self._etcd_members[settings.node] = ManagedEtcd(
+            settings, group.id, self._description_changed.set, self._synchronizer
+        )
         return self._etcd_members[settings.node]
 
     async def _wait_until_listening(self) -> None:
@@ -217,6 +221,13 @@ class Supervisor:
         for process in processes:
             if process.settings.role == "etcd":
                 await process.stop()
+
+    async def _follow_secrets(self) -> None:
+        while True:
+            described_secrets = self._secrets.get_value()
+            while self._secrets.get_value() is described_secrets:
+                await asyncio.sleep(SECRETS_POLL_SECONDS)
+            self._description_changed.set()
 
     async def _rotate_logs(self) -> None:
         while True:

@@ -13,8 +13,10 @@ from expunge.cluster.quorum_synchronizer import QuorumSynchronizer
 from expunge.config import NodeConfig
 from expunge.errors import UnavailableError
 from expunge.services.peer_storage import GetStorageReport, StorageReport, create_storage_report
+from expunge.services.secrets_state import GetSecretsState, SecretsState
 from expunge.storage.quorum_view import DeclareDiskCurrent, ExchangeQuorum, SupervisorReport
 from expunge.transport.rpc import RpcServer
+from expunge.transport.secrets_file import compute_secrets_fingerprint, watch_accepted_tokens
 
 if TYPE_CHECKING:
     from expunge.cluster.etcd.member import ManagedEtcd
@@ -50,13 +52,24 @@ async def serve_supervisor_port(
         check_nodes_can_join()
         return create_storage_report(deployment.list_processes(synchronizer.quorum)[0])
 
+    async def get_secrets_state(request: GetSecretsState) -> SecretsState:
+        restarts = etcd.restarts if (etcd := find_etcd(node)) else None
+        return SecretsState(
+            compute_secrets_fingerprint(secrets.get_value()),
+            secrets.get_error(),
+            has_outdated_etcd=restarts is not None and restarts.is_outdated(),
+            claims_etcd_restart=restarts is not None and restarts.has_claim,
+        )
+
+    secrets = deployment.watch_secrets()
     server = RpcServer(
-        deployment.bound_secrets.list_accepted_values("internal_token"),
+        watch_accepted_tokens(secrets),
         deployment.config.cluster.tls,
         {
             ExchangeQuorum: exchange_quorum,
             ExchangePeerReport: get_peer_report,
             GetStorageReport: get_storage_report,
+            GetSecretsState: get_secrets_state,
             **bucket_confirmer.get_handlers(),
             DeclareDiskCurrent: synchronizer.declare_disk_current,
             ExchangeCounter: lambda request: get_etcd().counters.handle_exchange(request),

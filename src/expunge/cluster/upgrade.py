@@ -9,7 +9,7 @@ from expunge.cluster.deployment import Deployment
 from expunge.cluster.preparation import prepare_model
 from expunge.config import NodeConfig
 from expunge.errors import ExpungeError, InvalidInputError
-from expunge.transport.rpc import Ping, RpcPool
+from expunge.transport.rpc import Ping
 
 logger = logging.getLogger(__name__)
 
@@ -34,7 +34,7 @@ async def check_peer_protocols(deployment: Deployment) -> None:
     The two could exchange no request, but they share etcd, where the newer one would take over the control state.
     """
     cluster = deployment.config.cluster
-    pool, refusing_names = RpcPool(deployment.bound_secrets.internal_token, cluster.tls), []
+    pool, refusing_names = deployment.create_internal_pool(), []
 
     async def probe_node(node: NodeConfig) -> None:
         try:

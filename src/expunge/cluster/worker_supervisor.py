@@ -17,6 +17,7 @@ from secrets import token_hex
 from msgspec.structs import replace
 
 from expunge.catalog import EnsembleDefinition, is_plug_in
+from expunge.client.tokens import Token
 from expunge.cluster.credentials import generate_secrets
 from expunge.cluster.files import write_private_file
 from expunge.cluster.fork_server import freeze_objects, set_process_label
@@ -74,8 +75,8 @@ def _prepare_kernels(settings: ProcessSettings, ensembles: Sequence[EnsembleDefi
 
 
 class WorkerSupervisor:
-    def __init__(self, enrollment: Enrollment, settings: ProcessSettings) -> None:
-        self._services = WorkerServices(enrollment)
+    def __init__(self, enrollment: Enrollment, settings: ProcessSettings, token: Token) -> None:
+        self._services = WorkerServices(enrollment, token)
         self._ensembles = enrollment.ensembles
         self._settings = settings
         self._processes: dict[int, ProcessSettings] = {}

@@ -1,27 +1,27 @@
 """Bearer tokens and their scopes."""
 
 import hashlib
-import hmac
-from abc import ABC, abstractmethod
-from typing import Literal
+from collections.abc import Callable, Iterator
+
+from msgspec import Struct
 
 from expunge.client.prediction_tokens import derive_prediction_token
-from expunge.config import Secrets
+from expunge.config import Scope, Secrets
 from expunge.errors import ForbiddenError, UnauthorizedError
+from expunge.transport.secrets_file import TOKEN_NAMES
 
-Scope = Literal["predict", "ingest", "erase", "monitor", "export", "worker", "admin"]
-# The field of Secrets for each scope. Tokens are compared in this order, so the most frequent one is first.
-TOKEN_NAMES: dict[Scope, str] = {
-    "predict": "predict_token",
-    "admin": "token",
-    "ingest": "ingest_token",
-    "erase": "erase_token",
-    "monitor": "monitor_token",
-    "export": "export_token",
-    "worker": "worker_token",
-}
-# The scope of each token, by its SHA-256 digest.
-TokenDigests = dict[bytes, Scope]
+
+class Caller(Struct, frozen=True):
+    # That of a named token, or else the field of the secrets file.
+    name: str
+    scopes: tuple[Scope, ...]
+
+    def has_scope(self, scope: Scope) -> bool:
+        return scope in self.scopes or "admin" in self.scopes
+
+
+# By the SHA-256 digest of the token, so that a worker can verify tokens without being given them.
+TokenDigests = dict[bytes, Caller]
 
 
 def parse_bearer_token(header: bytes | None) -> bytes:
@@ -30,53 +30,44 @@ def parse_bearer_token(header: bytes | None) -> bytes:
     return token.strip() if scheme.lower() == b"bearer" else b""
 
 
-class ScopeChecker(ABC):
-    @abstractmethod
-    def _find_scope(self, token: bytes) -> Scope | None: ...
-
-    def get_scope(self, header: bytes | None) -> Scope:
-        """Return the scope of the token in the Authorization `header`, or raise UnauthorizedError."""
-        if (token := parse_bearer_token(header)) and (scope := self._find_scope(token)):
-            return scope
-        raise UnauthorizedError("the request needs the header 'Authorization: Bearer TOKEN' with a valid token")
-
-    def check_scope(self, header: bytes | None, scope: Scope) -> Scope:
-        """Return the scope of the token in `header`. Raise unless it is `scope` or that of the admin token."""
-        actual_scope = self.get_scope(header)
-        if actual_scope not in (scope, "admin"):
-            raise ForbiddenError(f"this route needs the {scope} scope, and the token has the {actual_scope} scope")
-        return actual_scope
+def iterate_tokens(secrets: Secrets) -> Iterator[tuple[str, Caller]]:
+    """Yield each token that a client may present."""
+    for scope, name in TOKEN_NAMES.items():
+        for token in secrets.list_accepted_values(name):
+            yield token, Caller(name, (scope,))
+    for name, named_token in secrets.named_tokens.items():
+        for token in named_token.values:
+            yield token, Caller(name, named_token.scopes)
 
 
-class Authorizer(ScopeChecker):
-    def __init__(self, secrets: Secrets) -> None:
-        self._tokens = [
-            (scope, token.encode())
-            for scope, name in TOKEN_NAMES.items()
-            for token in secrets.list_accepted_values(name)
-        ]
-
-    def compute_token_digests(self) -> TokenDigests:
-        """Return what a predictor accepts: each token, and the one that the SDK derives from it."""
-        digests: TokenDigests = {}
-        for scope, token in self._tokens:
-            digests[hashlib.sha256(token).digest()] = scope
-            derived_token = derive_prediction_token(token.decode())
-            digests[hashlib.sha256(derived_token.encode()).digest()] = "predict" if scope == "admin" else scope
-        return digests
-
-    def _find_scope(self, token: bytes) -> Scope | None:
-        for scope, expected_token in self._tokens:
-            if hmac.compare_digest(token, expected_token):
-                return scope
-        return None
+def compute_gateway_digests(secrets: Secrets) -> TokenDigests:
+    return {_compute_digest(token.encode()): caller for token, caller in iterate_tokens(secrets)}
 
 
-class DigestAuthorizer(ScopeChecker):
-    """Lets a predictor, which may run on a worker, verify the clients' tokens without being given them."""
+def compute_predictor_digests(secrets: Secrets) -> TokenDigests:
+    """A predictor also accepts the token that the SDK derives from each, which never has the admin scope."""
+    digests = compute_gateway_digests(secrets)
+    for token, caller in iterate_tokens(secrets):
+        scopes: tuple[Scope, ...] = tuple("predict" if scope == "admin" else scope for scope in caller.scopes)
+        digests[_compute_digest(derive_prediction_token(token).encode())] = Caller(caller.name, scopes)
+    return digests
 
-    def __init__(self, token_digests: TokenDigests) -> None:
-        self.token_digests = token_digests
 
-    def _find_scope(self, token: bytes) -> Scope | None:
-        return self.token_digests.get(hashlib.sha256(token).digest())
+def _compute_digest(token: bytes) -> bytes:
+    return hashlib.sha256(token).digest()
+
+
+class Authorizer:
+    def __init__(self, get_digests: Callable[[], TokenDigests]) -> None:
+        self.get_digests = get_digests
+
+    def check_scope(self, header: bytes | None, scope: Scope) -> Caller:
+        """Return whose token the Authorization `header` has. Raises UnauthorizedError, or ForbiddenError."""
+        caller = self.get_digests().get(_compute_digest(parse_bearer_token(header)))
+        if caller is None:
+            raise UnauthorizedError("the request needs the header 'Authorization: Bearer TOKEN' with a valid token")
+        if not caller.has_scope(scope):
+            raise ForbiddenError(
+                f"this route needs the {scope} scope, and the token has the {' and the '.join(caller.scopes)} scope"
+            )
+        return caller

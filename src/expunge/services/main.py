@@ -23,6 +23,7 @@ import uvloop
 from expunge.config import ProcessSettings
 from expunge.models.bases import get_base_store, use_base_store
 from expunge.services.core_dumps import disable_core_dumps
+from expunge.transport.secrets_file import follow_secrets, watch_secrets
 
 logger = logging.getLogger("expunge.services.main")
 
@@ -65,7 +66,9 @@ async def _serve_until_terminated(settings: ProcessSettings, service: Service | 
     stop = asyncio.Event()
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stop.set)
     logger.info("starting")
+    reloads = asyncio.create_task(follow_secrets(watch_secrets(settings)))
     await service(settings, stop)
+    reloads.cancel()
 
 
 def run_service(settings: ProcessSettings, service: Service | None = None) -> NoReturn:

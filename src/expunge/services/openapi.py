@@ -9,7 +9,8 @@ from typing import Any
 import msgspec
 
 from expunge.api import ErrorBody
-from expunge.services.authorization import TOKEN_NAMES, Scope
+from expunge.config import Scope
+from expunge.transport.secrets_file import TOKEN_NAMES
 
 OPENAPI_VERSION = "3.1.0"
 _SCHEMA_REFERENCE = "#/components/schemas/{name}"

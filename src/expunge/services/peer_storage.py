@@ -4,7 +4,7 @@ import asyncio
 from collections import Counter
 from collections.abc import Iterable
 
-from expunge.config import ClusterConfig, NodeConfig, ProcessSettings, Quorum, Secrets
+from expunge.config import NodeConfig, ProcessSettings, Quorum
 from expunge.control.quorum.changes import compute_majority_size
 from expunge.errors import InvalidInputError
 from expunge.formats import Message
@@ -12,7 +12,7 @@ from expunge.protocol import Request
 from expunge.services.identity import describe_object_store
 from expunge.storage.archive.records import create_archive_record
 from expunge.storage.quorum_view import open_quorum_view
-from expunge.transport.rpc import RpcPool
+from expunge.transport.secrets_file import create_internal_pool
 
 PEER_TIMEOUT_SECONDS = 2
 POLL_INTERVAL_SECONDS = 0.5
@@ -37,11 +37,9 @@ def create_storage_report(settings: ProcessSettings) -> StorageReport:
     )
 
 
-async def fetch_storage_reports(
-    cluster: ClusterConfig, secrets: Secrets, nodes: Iterable[NodeConfig]
-) -> list[StorageReport]:
+async def fetch_storage_reports(settings: ProcessSettings, nodes: Iterable[NodeConfig]) -> list[StorageReport]:
     """Return the reports of those `nodes` that answer and belong to a founded cluster."""
-    async with RpcPool(secrets.internal_token, cluster.tls) as pool:
+    async with create_internal_pool(settings) as pool:
         reports = await pool.call_nodes(nodes, "supervisor", GetStorageReport(), PEER_TIMEOUT_SECONDS)
     return [report for report in reports.values() if report.quorum.is_bootstrapped()]
 
@@ -49,7 +47,7 @@ async def fetch_storage_reports(
 async def check_peer_archive(settings: ProcessSettings) -> None:
     """Raise InvalidInputError if a new node would, as the leader, move the archive of its running peers."""
     cluster, location = settings.config.cluster, create_archive_record(settings).location
-    reports = await fetch_storage_reports(cluster, settings.secrets, set(cluster.nodes) - {settings.node})
+    reports = await fetch_storage_reports(settings, set(cluster.nodes) - {settings.node})
     if reports and all(report.archive_location != location for report in reports):
         raise InvalidInputError(
             f"the cluster's ledger archive is at {reports[0].archive_location}, and this new node's is {location}: copy"
@@ -62,7 +60,7 @@ async def check_peer_object_store(settings: ProcessSettings) -> None:
     view, own_store = open_quorum_view(settings), describe_object_store(settings)
     while True:
         quorum = view.get_quorum()
-        reports = await fetch_storage_reports(settings.config.cluster, settings.secrets, quorum.members)
+        reports = await fetch_storage_reports(settings, quorum.members)
         for object_store, count in Counter(report.object_store for report in reports).items():
             if quorum.is_bootstrapped() and count >= compute_majority_size(len(quorum.members)):
                 if object_store == own_store:

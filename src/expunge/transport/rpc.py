@@ -15,7 +15,7 @@ import time
 import typing
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from http import HTTPStatus
-from typing import Any, Self, TypeVar
+from typing import Any, NamedTuple, Self, TypeVar
 
 import msgspec
 
@@ -45,6 +45,8 @@ Handler = Callable[[Any], Awaitable[Any]]
 _Destination = tuple[str, int, bool]
 # By the name of the request's class.
 _Routes = dict[str, tuple[msgspec.msgpack.Decoder[Any], Handler]]
+# Fixed tokens, or a function that returns the current ones.
+AcceptedTokens = str | Sequence[str] | Callable[[], Sequence[str]]
 
 _HANDSHAKE_LABEL = f"expunge/{PROTOCOL_VERSION}"
 _PROTOCOL_MISMATCH_MESSAGE = (
@@ -108,31 +110,40 @@ def _create_reply_decoder(request_type: type) -> msgspec.msgpack.Decoder[Any]:
     return msgspec.msgpack.Decoder(typing.get_type_hints(annotated_type, namespace)["reply"])
 
 
+class _Permission(NamedTuple):
+    list_tokens: Callable[[], Sequence[str]]
+    routes: _Routes
+
+
 class RpcServer:
     """Dispatches each request to the handler of its class. A handler is a coroutine function or returns a Future."""
 
     def __init__(
-        self, tokens: str | Sequence[str], tls: TlsConfig | None, handlers: Mapping[type[Request[Any]], Handler]
+        self, tokens: AcceptedTokens, tls: TlsConfig | None, handlers: Mapping[type[Request[Any]], Handler]
     ) -> None:
         """A client may present any one of `tokens`. There are two while the internal token is being rotated."""
         self.connections: set[_ServerConnection] = set()
         self._context = create_server_context(tls)
-        self._token_routes: list[tuple[bytes, _Routes]] = []
+        self._permissions: list[_Permission] = []
         self._tasks: set[asyncio.Future[Any]] = set()
         self._server: Listener | None = None
-        self.add_tokens([tokens] if isinstance(tokens, str) else tokens, handlers)
+        self.add_tokens(tokens, handlers)
 
-    def add_tokens(self, tokens: Sequence[str], handlers: Mapping[type[Request[Any]], Handler]) -> None:
+    def add_tokens(self, tokens: AcceptedTokens, handlers: Mapping[type[Request[Any]], Handler]) -> None:
         """Let a client that presents one of `tokens` call `handlers` and Ping, and nothing else."""
         routes: _Routes = {
             request_type.__name__: (msgspec.msgpack.Decoder(request_type), handler)
             for request_type, handler in handlers.items()
         }
         routes[Ping.__name__] = (msgspec.msgpack.Decoder(Ping), _answer_ping)
-        self._token_routes += [(token.encode(), routes) for token in tokens]
+        list_tokens = tokens if callable(tokens) else lambda: [tokens] if isinstance(tokens, str) else tokens
+        self._permissions.append(_Permission(list_tokens, routes))
 
-    def find_routes(self, token: memoryview) -> _Routes | None:
-        return next((routes for expected, routes in self._token_routes if hmac.compare_digest(token, expected)), None)
+    def find_permission(self, token: memoryview) -> _Permission | None:
+        for permission in self._permissions:
+            if any(hmac.compare_digest(token, expected.encode()) for expected in permission.list_tokens()):
+                return permission
+        return None
 
     async def start(self, host: str, port: int) -> None:
         self._server = Listener(
@@ -175,7 +186,8 @@ class _ServerConnection(FrameProtocol):
         super().__init__(_MAX_TOKEN_BYTES)
         self._server = server
         # None until the client is authenticated.
-        self._routes: _Routes | None = None
+        self._permission: _Permission | None = None
+        self._token = ""
         self._is_reading = True
         self._pending_bytes = 0
         # By call id: the running BulkReads, and the frames that wait for the transport's buffer to drain.
@@ -198,14 +210,17 @@ class _ServerConnection(FrameProtocol):
         self._flush_replies()
 
     def handle_frame(self, call_id: int, label: str, body: memoryview) -> None:
-        if self._routes is None:
+        if self._permission is None:
             self._authenticate_client(label, body)
+            return
+        if self._token not in self._permission.list_tokens():  # It was retired after the handshake.
+            self._refuse_client(_TOKEN_MISMATCH_MESSAGE)
             return
         if label == _CANCEL_LABEL:
             self._cancel_read(call_id)
             return
         try:
-            future, is_read = self._server.start_handler(self._routes, label, body)
+            future, is_read = self._server.start_handler(self._permission.routes, label, body)
         except Exception as error:
             self._send_error(call_id, label, error)
             return
@@ -224,14 +239,17 @@ class _ServerConnection(FrameProtocol):
             self._update_flow_control()
 
     def _authenticate_client(self, label: str, token: memoryview) -> None:
-        self._routes = self._server.find_routes(token) if label == _HANDSHAKE_LABEL else None
-        if self._routes is not None:
+        self._permission = self._server.find_permission(token) if label == _HANDSHAKE_LABEL else None
+        if self._permission is not None:
+            self._token = str(token, "utf-8")
             self.max_body_bytes = MAX_BODY_BYTES
             self._handshake_timer.cancel()
         else:
-            message = _TOKEN_MISMATCH_MESSAGE if label == _HANDSHAKE_LABEL else _PROTOCOL_MISMATCH_MESSAGE
-            self._send_error(_HANDSHAKE_CALL_ID, label, UnauthorizedError(message))
-            self.transport.close()
+            self._refuse_client(_TOKEN_MISMATCH_MESSAGE if label == _HANDSHAKE_LABEL else _PROTOCOL_MISMATCH_MESSAGE)
+
+    def _refuse_client(self, message: str) -> None:
+        self._send_error(_HANDSHAKE_CALL_ID, _HANDSHAKE_LABEL, UnauthorizedError(message))
+        self.transport.close()
 
     def _send_reply(self, call_id: int, label: str, call_bytes: int, future: asyncio.Future[Any]) -> None:
         self._pending_bytes -= call_bytes
@@ -289,12 +307,12 @@ def _enable_keepalive(connection: socket.socket) -> None:
 class _ClientConnection(FrameProtocol):
     """Connects in the background. Calls wait until the transport accepts writes."""
 
-    def __init__(self, route: _Destination, token: bytes, context: ssl.SSLContext | None) -> None:
+    def __init__(self, route: _Destination, token: str, context: ssl.SSLContext | None) -> None:
         super().__init__(MAX_BODY_BYTES)
         host, port, _ = self.route = route
         self.is_reusable = True
         self._address = f"{host}:{port}"
-        self._token = token
+        self.token = token
         self._error: ExpungeError | None = None
         self._is_in_handshake = False
         self._may_send = asyncio.Event()
@@ -323,7 +341,7 @@ class _ClientConnection(FrameProtocol):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
         _enable_keepalive(transport.get_extra_info("socket"))
-        self.send_frame(_HANDSHAKE_CALL_ID, _HANDSHAKE_LABEL, [self._token])
+        self.send_frame(_HANDSHAKE_CALL_ID, _HANDSHAKE_LABEL, [self.token.encode()])
         self._may_send.set()
 
     def connection_lost(self, exc: Exception | None) -> None:
@@ -407,9 +425,10 @@ class _ClientConnection(FrameProtocol):
 class RpcPool:
     """Keeps one connection to each address for small calls and one for bulk calls, each opened on first use."""
 
-    def __init__(self, token: str, tls: TlsConfig | None) -> None:
+    def __init__(self, token: str | Callable[[], str], tls: TlsConfig | None) -> None:
+        """If `token` is a function, a change of its result replaces the connections. Calls in progress finish."""
         self.peers = PeerTable(self.send_ping)
-        self._token = token.encode()
+        self._get_token = token if callable(token) else lambda: token
         self._tls = tls
         self._connections: dict[_Destination, _ClientConnection] = {}
         self._open_connections: list[_ClientConnection] = []
@@ -465,9 +484,11 @@ class RpcPool:
         if is_read and address in self._unresponsive_addresses:
             raise UnavailableError(f"{host}:{port} answers no ping")
         route = (host, port, isinstance(request, BulkRequest))
-        connection = self._connections.get(route)
+        connection, token = self._connections.get(route), self._get_token()
+        if connection is not None and connection.token != token:
+            connection.retire()
         if connection is None or not connection.is_reusable:
-            connection = _ClientConnection(route, self._token, get_client_context(self._tls))
+            connection = _ClientConnection(route, token, get_client_context(self._tls))
             self._connections[route] = connection
             self._open_connections = [other for other in self._open_connections if not other.is_closed()]
             self._open_connections.append(connection)

@@ -1,5 +1,6 @@
 """TLS contexts. The certificate authenticates the server, and a token authenticates the client."""
 
+import contextlib
 import functools
 import os
 import re
@@ -43,15 +44,31 @@ def watch_identity(tls: TlsConfig) -> WatchedFiles[Identity]:
     return WatchedFiles((tls.certificate_file, tls.key_file), functools.partial(load_identity, tls))
 
 
-def find_near_expiry(tls: TlsConfig | None) -> float | None:
-    """Return the Unix time at which this process's certificate expires, if that is soon or past."""
-    identity = watch_identity(tls).get_value() if tls else None
-    return identity.valid_until if identity and identity.is_expiring(time.time()) else None
+def find_near_expiry(*configs: TlsConfig | None) -> float | None:
+    """Return the Unix time at which the first of the certificates expires, if that is soon or past."""
+    expiry_times = []
+    for tls in filter(None, configs):
+        with contextlib.suppress(OSError, ValueError):  # The health reports an invalid file as another problem.
+            if (identity := watch_identity(tls).get_value()).is_expiring(time.time()):
+                expiry_times.append(identity.valid_until)
+    return min(expiry_times, default=None)
+
+
+class Authorities(NamedTuple):
+    context: ssl.SSLContext
+    # Only the certificates, as PEM. The file may be a bundle that holds a private key too.
+    certificates: str
+
+
+def load_authorities(ca_file: str) -> Authorities:
+    matches = _CERTIFICATE_PATTERN.finditer(Path(ca_file).read_bytes())
+    certificates = "".join(f"{match[0].decode()}\n" for match in matches)
+    return Authorities(create_verifying_context(ca_file=ca_file), certificates)
 
 
 @functools.cache
-def _watch_authorities(ca_file: str) -> WatchedFiles[ssl.SSLContext]:
-    return WatchedFiles((ca_file,), functools.partial(create_verifying_context, ca_file=ca_file))
+def watch_authorities(ca_file: str) -> WatchedFiles[Authorities]:
+    return WatchedFiles((ca_file,), functools.partial(load_authorities, ca_file))
 
 
 def create_server_context(tls: TlsConfig | None) -> ssl.SSLContext | None:
@@ -71,7 +88,7 @@ def create_server_context(tls: TlsConfig | None) -> ssl.SSLContext | None:
 
 def get_client_context(tls: TlsConfig | None) -> ssl.SSLContext | None:
     """Return a context that trusts only the current content of `tls.ca_file`, and checks the host name."""
-    return None if tls is None else _watch_authorities(tls.ca_file).get_value()
+    return None if tls is None else watch_authorities(tls.ca_file).get_value().context
 
 
 def create_verifying_context(
@@ -82,9 +99,3 @@ def create_verifying_context(
     # From 3.13 on, this refuses the authority of a plain `openssl req -x509`, which has no key usage.
     context.verify_flags &= ~ssl.VERIFY_X509_STRICT
     return context
-
-
-def read_ca_certificates(tls: TlsConfig) -> str:
-    """Return only the certificates of `tls.ca_file`, as PEM. The file may be a bundle that holds a private key too."""
-    matches = _CERTIFICATE_PATTERN.finditer(Path(tls.ca_file).read_bytes())
-    return "".join(f"{match[0].decode()}\n" for match in matches)

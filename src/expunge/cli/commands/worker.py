@@ -46,7 +46,7 @@ def run_worker(
 ) -> None:
     """Add trainers or predictors that store nothing to a running cluster, until this command is stopped.
 
-    EXPUNGE_TOKEN needs to be only the cluster's worker_token.
+    The token needs only the worker scope. One in EXPUNGE_TOKEN_FILE can be replaced while the worker runs.
 
     Parameters
     ----------
@@ -98,7 +98,7 @@ def run_worker(
             f"{settings.node.name} is running {slots} trainer slots and {predictors} predictors"
             f"{f' at {url}' if url else ''}. Press Ctrl-C to stop them."
         )
-        WorkerSupervisor(enrollment, settings).run_until_stopped(
+        WorkerSupervisor(enrollment, settings, address.token).run_until_stopped(
             slots, predictors, connection.timeout_seconds, lambda: print_result(result, text, json)
         )
 

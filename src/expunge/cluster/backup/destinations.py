@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from expunge.config import NodeConfig, ProcessSettings
 from expunge.services.object_access import BlockingObjectAccess
 from expunge.storage.objects.backends import open_object_store
-from expunge.transport.rpc import RpcPool
+from expunge.transport.secrets_file import create_internal_pool
 
 
 @contextlib.asynccontextmanager
@@ -23,7 +23,7 @@ async def open_destinations(
     settings: ProcessSettings, nodes: Sequence[NodeConfig]
 ) -> AsyncIterator[dict[str, BlockingObjectAccess]]:
     """Yield a client for each of `nodes`, by name. An object with one copy goes to the node of its client."""
-    pool = RpcPool(settings.secrets.internal_token, settings.config.cluster.tls)
+    pool = create_internal_pool(settings)
     clients = {node.name: open_object_store(replace(settings, node=node), pool) for node in nodes}
     for client in clients.values():
         client.set_nodes(nodes)

@@ -36,6 +36,7 @@ from expunge.storage.objects.inventory import find_last_attempt_id
 from expunge.storage.objects.protocol import DiskDescription
 from expunge.storage.quorum_view import ExchangeQuorum
 from expunge.transport.rpc import RpcPool
+from expunge.transport.secrets_file import create_internal_pool
 
 EXCHANGE_TIMEOUT_SECONDS = 5
 
@@ -213,4 +214,4 @@ async def _restore_with_own_processes(
 
 
 def _open_pool(settings: ProcessSettings) -> RpcPool:
-    return RpcPool(settings.secrets.internal_token, settings.config.cluster.tls)
+    return create_internal_pool(settings)

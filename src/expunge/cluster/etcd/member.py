@@ -19,6 +19,7 @@ from pathlib import Path
 
 from expunge.cluster.etcd.join import register_empty_member
 from expunge.cluster.etcd.raft_log import read_log_position
+from expunge.cluster.etcd.restarts import RestartCoordinator
 from expunge.cluster.etcd.start_counters import GetMemberState, StartCounters, compute_next_counter
 from expunge.cluster.etcd.version import EtcdVersion, create_etcd_environment, list_version_flags, read_etcd_version
 from expunge.cluster.files import write_private_file
@@ -29,11 +30,17 @@ from expunge.config import NodeConfig, ProcessSettings
 from expunge.control.quorum.changes import has_majority
 from expunge.control.quorum.start_rule import NON_VOTING_POSITION, MemberState, can_start_election, is_disk_current
 from expunge.errors import InvalidInputError, UnavailableError
-from expunge.storage.metadata.etcd_connection import EtcdConnection, get_managed_url, issue_managed_credentials
+from expunge.storage.metadata.etcd_connection import (
+    EtcdConnection,
+    get_managed_url,
+    issue_managed_credentials,
+    watch_managed_credentials,
+)
 from expunge.storage.metadata.etcd_divergence import has_member_diverged
 from expunge.storage.metadata.etcd_members import list_known_etcd_members
 from expunge.storage.metadata.etcd_metadata import EtcdMetadataStore
 from expunge.transport.quorum import gather_quorum
+from expunge.transport.secrets_file import get_secrets, watch_accepted_tokens, watch_secrets
 
 logger = logging.getLogger(__name__)
 
@@ -68,10 +75,19 @@ class ManagedEtcd(SupervisedProcess):
     ) -> None:
         super().__init__(settings, group_id, on_pid_change)
         self._directory = Path(settings.node_directory) / "etcd"
-        self._credentials = issue_managed_credentials(settings.node, settings.secrets)
+        self._get_credentials = watch_managed_credentials(settings)
         self._synchronizer = synchronizer
         self.counters = StartCounters(settings, self._directory, synchronizer)
-        self._peers = EtcdConnection(lambda: list(map(get_managed_url, self._list_voting_peers())), self._credentials)
+        self._peers = EtcdConnection(
+            lambda: list(map(get_managed_url, self._list_voting_peers())), self._get_credentials
+        )
+        self.restarts = RestartCoordinator(
+            settings.node,
+            watch_accepted_tokens(watch_secrets(settings)),
+            self._list_voting_peers,
+            synchronizer.pool,
+            self._peers,
+        )
         self._must_rejoin = False
         # None while the member runs.
         self.wait_reason: str | None = "it is starting"
@@ -124,6 +140,7 @@ class ManagedEtcd(SupervisedProcess):
         self._on_pid_change()
         comparison = asyncio.create_task(self._kill_member_on_divergence())
         start_commit = asyncio.create_task(self._commit_start())
+        restart = asyncio.create_task(self._stop_member_for_new_tokens())
         try:
             while process.returncode is None:
                 with suppress(TimeoutError):
@@ -133,6 +150,8 @@ class ManagedEtcd(SupervisedProcess):
                 await self.counters.advance_counter()
         finally:
             start_commit.cancel()
+            restart.cancel()
+            self.restarts.running_tokens = None
             is_running = comparison.cancel()
         has_diverged = not is_running and comparison.result()
         is_refused = process.returncode >= 0 and _REFUSAL_PATTERN.search(self.read_log_tail(log_offset, 16384))
@@ -140,12 +159,17 @@ class ManagedEtcd(SupervisedProcess):
             await self.counters.write_counter(0)
         return process.returncode
 
+    async def _stop_member_for_new_tokens(self) -> None:
+        await self.restarts.wait_for_restart()
+        logger.info("%s restarts to load the authorities of the new internal_token", self.name)
+        await super().stop()
+
     async def _commit_start(self) -> None:
         """The nodes of `expunge up` share one record, which a rollback cannot split."""
         if self.settings.is_local_cluster or self.settings.node not in self._synchronizer.quorum.members:
             return
         members = EtcdConnection(
-            lambda: list(map(get_managed_url, self._synchronizer.quorum.members)), self._credentials
+            lambda: list(map(get_managed_url, self._synchronizer.quorum.members)), self._get_credentials
         )
         try:
             prefix = self.settings.config.cluster.etcd_prefix
@@ -316,7 +340,10 @@ class ManagedEtcd(SupervisedProcess):
             "peer-client-cert-auth": "true",
             **list_version_flags(version),
         }
-        for flag_name, data in zip(("trusted-ca-file", "cert-file", "key-file"), self._credentials, strict=True):
+        secrets = get_secrets(self.settings)
+        self.restarts.running_tokens = secrets.list_accepted_values("internal_token")
+        credentials = issue_managed_credentials(node, secrets)
+        for flag_name, data in zip(("trusted-ca-file", "cert-file", "key-file"), credentials, strict=True):
             path = self._directory.with_name("etcd-tls") / f"{flag_name.removesuffix('-file')}.pem"
             write_private_file(path, data, is_durable=False)
             flags[flag_name] = flags[f"peer-{flag_name}"] = path

@@ -45,6 +45,7 @@ PROBLEM_SEVERITIES: dict[str, Severity] = {
     "bucket_failing": "degraded",
     "disk_full": "degraded",
     "certificate_expired": "degraded",
+    "secrets_invalid": "degraded",
     "deadline_missed": "degraded",
     "purge_stalled": "degraded",
     "archive_lagging": "degraded",

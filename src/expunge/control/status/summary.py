@@ -137,6 +137,12 @@ def _list_certificate_problems(reports: list[PollSweep], unix_time: float) -> It
         hours = (min(times[name] for name in names) - unix_time) / 3600
         message = f"The certificate expires soon on {', '.join(names)}, first in {hours:,.1f} hours. Replace its files."
         yield create_problem("certificate_expiring", message)
+    if errors := sorted((item.node.name, item.reload_error) for item in reports if item.reload_error):
+        yield create_problem(
+            "secrets_invalid",
+            f"A file of secrets or certificates is invalid on {', '.join(name for name, _ in errors)}, so the previous"
+            f" content stays in use, and a restart would fail. On {errors[0][0]}: {errors[0][1]}",
+        )
 
 
 def _describe_kept_records(reports: list[PollSweep], holder_names: list[str]) -> Iterator[str]:

@@ -19,7 +19,8 @@ from expunge.services.identity import create_identity, describe_object_store
 from expunge.services.leader_client import LeaderClient
 from expunge.services.store.concurrency import run_until_stopped
 from expunge.storage.quorum_view import open_quorum_view
-from expunge.transport.rpc import Handler, RpcPool, RpcServer
+from expunge.transport.rpc import Handler, RpcPool
+from expunge.transport.secrets_file import create_internal_pool, create_internal_server
 
 # The batches a second that the leader gets from all agents. A slot is idle while its poll waits, so those have more.
 MAX_PREDICTOR_BATCH_RATE = 2000
@@ -70,10 +71,10 @@ class Agent:
 
 
 async def _serve_node(settings: ProcessSettings) -> None:
-    tls, node = settings.config.cluster.tls, settings.node
-    async with RpcPool(settings.secrets.internal_token, tls) as pool, asyncio.TaskGroup() as tasks:
+    node = settings.node
+    async with create_internal_pool(settings) as pool, asyncio.TaskGroup() as tasks:
         handlers = Agent(settings, pool, tasks).get_handlers()
-        server = RpcServer(settings.secrets.list_accepted_values("internal_token"), tls, handlers)
+        server = create_internal_server(settings, handlers)
         try:
             await server.start(settings.get_listen_host(), node.get_port("agent"))
             await asyncio.Event().wait()

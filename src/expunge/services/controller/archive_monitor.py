@@ -32,6 +32,7 @@ from expunge.storage.archive.search import find_archives
 from expunge.storage.ledger.client import Ledger, decode_entry, get_entry_head
 from expunge.storage.quorum_view import open_quorum_view
 from expunge.transport.rpc import RpcPool
+from expunge.transport.secrets_file import create_internal_pool
 
 logger = logging.getLogger(__name__)
 
@@ -244,7 +245,7 @@ class ArchiveMonitor:
 
     async def _verify_members(self) -> None:
         view = open_quorum_view(self._settings)
-        async with RpcPool(self._settings.secrets.internal_token, self._settings.config.cluster.tls) as pool:
+        async with create_internal_pool(self._settings) as pool:
             while True:
                 members = view.get_quorum().members
                 peers = [node for node in members if node.name != self._settings.node.name]

@@ -18,6 +18,7 @@ from expunge.storage.archive.search import ABSENT_ARCHIVE_MESSAGE, find_marked_a
 from expunge.storage.quorum_view import open_quorum_view
 from expunge.transport.quorum import gather_quorum
 from expunge.transport.rpc import RpcPool
+from expunge.transport.secrets_file import create_internal_pool
 
 PROBE_INTERVAL_SECONDS = 2
 PROBE_TIMEOUT_SECONDS = 5
@@ -46,7 +47,7 @@ async def probe_archive_write(settings: ProcessSettings, request: ProbeArchiveWr
 async def wait_for_local_archive_failure(client: ArchiveClient, progress: ArchiveProgress) -> None:
     """Return once another member has been able to write to the archive for the grace period, and the leader has not."""
     settings, failed_count = client.settings, 0
-    async with RpcPool(settings.secrets.internal_token, settings.config.cluster.tls) as pool:
+    async with create_internal_pool(settings) as pool:
         while failed_count < MAX_FAILED_PROBE_COUNT:
             await asyncio.sleep(PROBE_INTERVAL_SECONDS)
             is_failing = progress.error is not None and await _is_failure_local(client, progress, pool)

@@ -7,7 +7,8 @@ import asyncio
 
 from expunge.config import ProcessSettings
 from expunge.storage.quorum_view import open_quorum_view
-from expunge.transport.rpc import Ping, RpcPool
+from expunge.transport.rpc import Ping
+from expunge.transport.secrets_file import create_internal_pool
 
 PROBE_INTERVAL_SECONDS = 2
 PROBE_TIMEOUT_SECONDS = 3
@@ -25,7 +26,7 @@ class ConnectionProbe:
 
     async def run_probes(self) -> None:
         settings, view = self._settings, open_quorum_view(self._settings)
-        pool = RpcPool(settings.secrets.internal_token, settings.config.cluster.tls)
+        pool = create_internal_pool(settings)
         while True:
             peers = [node for node in view.get_quorum().list_nodes() if node.name != settings.node.name]
             async with pool:  # The exit closes the connections, so the next round opens new ones.

@@ -36,7 +36,7 @@ from expunge.services.controller.quorum_probe import (
 from expunge.storage.ledger.protocol import GetLedgerReport
 from expunge.storage.metadata.interface import MetadataStore
 from expunge.storage.quorum_view import QUORUM_KEY, ExchangeQuorum, SupervisorReport, open_quorum_view
-from expunge.transport.rpc import RpcPool
+from expunge.transport.secrets_file import create_internal_pool
 
 if TYPE_CHECKING:
     from expunge.storage.metadata.etcd_connection import EtcdConnection
@@ -55,7 +55,7 @@ class QuorumDriver:
         self._store = store
         self._view = open_quorum_view(settings)
         # Connections of its own, so that a timeout here cannot affect one that carries a commit.
-        self._pool = RpcPool(settings.secrets.internal_token, self._cluster.tls)
+        self._pool = create_internal_pool(settings)
         self._etcd: EtcdConnection | None = None
         if self._cluster.has_managed_etcd() and settings.sqlite_path is None:
             from expunge.storage.metadata.etcd_connection import connect_to_etcd  # gRPC takes about 0.3 s to import.

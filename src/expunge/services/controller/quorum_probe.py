@@ -21,6 +21,7 @@ from expunge.storage.ledger.protocol import ReadItems
 from expunge.storage.quorum_view import open_quorum_view
 from expunge.transport.quorum import gather_replies
 from expunge.transport.rpc import RpcPool
+from expunge.transport.secrets_file import create_internal_pool
 
 if TYPE_CHECKING:
     from expunge.storage.metadata.etcd_connection import EtcdConnection
@@ -86,7 +87,7 @@ class QuorumProbe:
     def __init__(self, settings: ProcessSettings) -> None:
         self._settings = settings
         # A pool of its own, so that a probe's timeout cannot affect a connection that carries a commit.
-        self._pool = RpcPool(settings.secrets.internal_token, settings.config.cluster.tls)
+        self._pool = create_internal_pool(settings)
         self._is_reachable: dict[str, bool] = {}
 
     def list_unreachable_services(self) -> list[str]:

@@ -51,7 +51,8 @@ from expunge.storage.metadata.commit_log import (
 )
 from expunge.storage.objects.restore_files import describe_pending_restore, read_restore_attempt
 from expunge.storage.quorum_view import open_quorum_view
-from expunge.transport.rpc import Handler, RpcPool, RpcServer
+from expunge.transport.rpc import Handler, RpcPool
+from expunge.transport.secrets_file import create_internal_pool, create_internal_server
 
 logger = logging.getLogger(__name__)
 
@@ -270,8 +271,7 @@ class Controller:
 
 
 async def run_controller(settings: ProcessSettings, stop: asyncio.Event) -> None:
-    token, tls = settings.secrets.internal_token, settings.config.cluster.tls
-    pool = RpcPool(token, tls)
+    pool = create_internal_pool(settings)
     controller = Controller(settings, pool)
     handlers: dict[type[protocol.Request[Any]], Handler] = {
         request_type: controller.handle_request
@@ -284,7 +284,7 @@ async def run_controller(settings: ProcessSettings, stop: asyncio.Event) -> None
     handlers[VerifyArchiveAccess] = ArchiveVerifier(settings).verify_access
     handlers[ProbeArchiveWrite] = partial(probe_archive_write, settings)
     handlers[protocol.WatchLeader] = controller.answer_standby
-    server = RpcServer(settings.secrets.list_accepted_values("internal_token"), tls, handlers)
+    server = create_internal_server(settings, handlers)
     await server.start(settings.get_listen_host(), settings.node.get_port("controller"))
     await run_until_stopped(
         stop,

@@ -16,7 +16,7 @@ from expunge.storage.ledger.check import find_missing_entry
 from expunge.storage.ledger.client import Ledger
 from expunge.storage.objects.backends import open_object_store
 from expunge.storage.quorum_view import open_quorum_view
-from expunge.transport.rpc import RpcPool
+from expunge.transport.secrets_file import create_internal_pool
 
 
 class GatewayContext:
@@ -32,7 +32,7 @@ class GatewayContext:
         # It may be outdated. The leader refuses an erasure that was routed by one that lacks an ensemble.
         self.catalog = create_default_catalog(settings.config.get_specification())
         self.tombstone_key = bytes.fromhex(settings.secrets.tombstone_key)
-        self._pool = RpcPool(settings.secrets.internal_token, settings.config.cluster.tls)
+        self._pool = create_internal_pool(settings)
         self.leader = LeaderClient(self._pool, settings)
         view = open_quorum_view(settings)
         self.ledger = NodeLedger(self._pool, view, settings.node)

@@ -20,6 +20,7 @@ from starlette.responses import Response, StreamingResponse
 from starlette.routing import Route
 
 from expunge.api import ARROW_CONTENT_TYPE, MAX_ERASURE_IDS, ErrorBody
+from expunge.config import Scope
 from expunge.data.records.json_limits import check_value_count
 from expunge.data.records.json_strings import has_repeated_key
 from expunge.errors import (
@@ -30,7 +31,7 @@ from expunge.errors import (
     RequestTooLargeError,
     UnavailableError,
 )
-from expunge.services.authorization import Authorizer, Scope
+from expunge.services.authorization import Authorizer, Caller
 from expunge.services.content_encoding import is_gzip_encoded, iterate_gzip_chunks
 from expunge.services.openapi import Contract, Operation
 from expunge.services.request_heads import parse_content_length
@@ -75,6 +76,12 @@ class Endpoint:
     def describe_operation(self) -> Operation:
         name, description = self.handler.__name__, self.handler.__doc__ or ""
         return Operation(self.method, self.path, self.scope, name, description, self.contract)
+
+
+def get_caller(request: Request) -> Caller:
+    """Return whose token authorized `request`."""
+    caller: Caller = request.scope["caller"]
+    return caller
 
 
 def create_arrow_response(data: memoryview) -> Response:
@@ -259,7 +266,7 @@ class GatewayApplication(Starlette):
             try:
                 if endpoint.scope is not None:
                     header = request.headers.get("authorization", "").encode()
-                    request.scope["token_scope"] = self._authorizer.check_scope(header, endpoint.scope)
+                    request.scope["caller"] = self._authorizer.check_scope(header, endpoint.scope)
                 _check_query_names(request, endpoint)
                 response = await self._call_handler(endpoint, request)
             except ForeignNodeError as error:

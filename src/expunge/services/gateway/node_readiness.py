@@ -9,6 +9,7 @@ from expunge.services.controller.quorum_probe import find_unreachable_names
 from expunge.storage.objects.protocol import GetCatchUpWaitReason
 from expunge.storage.quorum_view import open_quorum_view
 from expunge.transport.rpc import RpcPool
+from expunge.transport.secrets_file import create_internal_pool
 
 POLL_INTERVAL_SECONDS = 0.25
 STORE_TIMEOUT_SECONDS = 2
@@ -25,7 +26,7 @@ class NodeReadiness:
 
     async def follow_node(self) -> None:
         """Run until cancelled."""
-        async with RpcPool(self._settings.secrets.internal_token, self._settings.config.cluster.tls) as pool:
+        async with create_internal_pool(self._settings) as pool:
             await asyncio.gather(self._follow_store(pool), self._wait_for_quorum_processes(pool))
 
     async def _follow_store(self, pool: RpcPool) -> None:

@@ -40,7 +40,6 @@ from expunge.privacy.bodies import (
 )
 from expunge.privacy.reports import create_report
 from expunge.privacy.signing import describe_public_keys
-from expunge.services.authorization import Authorizer
 from expunge.services.gateway.context import GatewayContext
 from expunge.services.gateway.damaged_ids import DamagedIdSearch
 from expunge.services.gateway.erasure_requests import list_canonical_ids, normalize_targets, normalize_user_ids
@@ -50,12 +49,14 @@ from expunge.services.gateway.http import (
     create_json_response,
     decode_body,
     decode_query,
+    get_caller,
     read_body,
 )
 from expunge.services.gateway.receipt_issuer import ReceiptIssuer
 from expunge.services.gateway.shards import ShardService
 from expunge.services.gateway.user_matches import HashedUsers, UserReader, hash_users, select_results
 from expunge.services.openapi import Contract
+from expunge.transport.secrets_file import watch_secrets
 
 logger = logging.getLogger(__name__)
 
@@ -82,7 +83,7 @@ class PrivacyRoutes:
         # An access request does not queue behind a long preview.
         self._exports = UserReader(context, shards)
         self._issuer = ReceiptIssuer(context)
-        self._public_keys = describe_public_keys(context.settings.secrets)
+        self._get_public_keys = watch_secrets(context.settings).derive_value(describe_public_keys)
 
     def list_endpoints(self) -> list[Endpoint]:
         return [
@@ -143,7 +144,7 @@ class PrivacyRoutes:
 
     async def get_receipt_key(self, request: Request) -> Response:
         """Return the public keys that verify this cluster's receipts."""
-        return create_json_response(self._public_keys)
+        return create_json_response(self._get_public_keys())
 
     async def export_user(self, request: Request) -> Response:
         """Return the remaining records of one user as an Arrow IPC stream."""
@@ -160,7 +161,7 @@ class PrivacyRoutes:
             # The user's hash is keyed. Hashing it again keeps the log from being joined with the ledger.
             "user_pseudonym": blake3(users.hashes.tobytes(), derive_key_context="expunge access log").hexdigest(8),
             "record_count": sum(map(len, tables)),
-            **describe_caller(request, context),
+            **describe_caller(request),
         }
         logger.info("exported the records of a user", extra=audit_fields)
 
@@ -277,10 +278,11 @@ class PrivacyRoutes:
             )
 
 
-def describe_caller(request: Request, context: GatewayContext) -> dict[str, str | None]:
+def describe_caller(request: Request) -> dict[str, str | None]:
     """Return the fields of a log line that identify who has read data about users."""
     return {
-        "token_scope": Authorizer(context.settings.secrets).get_scope(request.headers["authorization"].encode()),
+        "token_name": get_caller(request).name,
+        "token_scope": ",".join(get_caller(request).scopes),
         "client_address": request.client.host if request.client else None,
         "forwarded_for": _parse_forwarded_address(request),
     }

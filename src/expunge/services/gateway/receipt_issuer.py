@@ -19,6 +19,7 @@ from expunge.privacy.signing import ReceiptSigner
 from expunge.services.gateway.context import GatewayContext
 from expunge.services.gateway.versions import read_voters
 from expunge.services.leader_client import LeaderClient
+from expunge.transport.secrets_file import watch_secrets
 
 MAX_CONCURRENT_LOOKUPS = 256
 
@@ -38,7 +39,9 @@ class ReceiptIssuer:
 
     def __init__(self, context: GatewayContext) -> None:
         self._context = context
-        self._signer = ReceiptSigner(bytes.fromhex(context.settings.secrets.receipt_key))
+        self._get_signer = watch_secrets(context.settings).derive_value(
+            lambda secrets: ReceiptSigner(bytes.fromhex(secrets.receipt_key))
+        )
 
     async def issue_erasure_receipt(self, erasure_id: str) -> SignedReceipt:
         outcomes = await self.read_outcomes(await self.read_tombstones(), [erasure_id])
@@ -128,9 +131,10 @@ class ReceiptIssuer:
             for ensemble in self._context.catalog.ensembles
             if (model := ensemble.specification.model).base_digest
         )
+        signer = self._get_signer()
         receipt = Receipt(
             format_version=select_format_version(erasures, bases),
-            key_fingerprint=self._signer.key.key_fingerprint,
+            key_fingerprint=signer.key.key_fingerprint,
             issued_at=datetime.now(UTC),
             user_id=user_id,
             erasures=erasures,
@@ -139,4 +143,4 @@ class ReceiptIssuer:
             not_covered=[*NOT_COVERED, LOST_COUNTS_NOTE] if has_lost_counts else list(NOT_COVERED),
             bases=bases,
         )
-        return self._signer.sign_receipt(receipt)
+        return signer.sign_receipt(receipt)

@@ -39,6 +39,7 @@ from expunge.services.gateway.http import (
     create_json_response,
     decode_body,
     decode_query,
+    get_caller,
     read_body,
     wait_for_disconnect,
 )
@@ -46,6 +47,7 @@ from expunge.services.gateway.ingest import MIN_THREAD_BYTES, Ingestor
 from expunge.services.gateway.ingest_budget import IngestBudget, Reservation
 from expunge.services.gateway.privacy_routes import PrivacyRoutes
 from expunge.services.gateway.quorum_routes import QuorumRoutes
+from expunge.services.gateway.secrets_routes import SecretsRoutes
 from expunge.services.gateway.shards import ShardService
 from expunge.services.gateway.status import StatusQuery, create_status_response
 from expunge.services.gateway.versions import find_version_ensemble, read_voters
@@ -165,6 +167,7 @@ class CoreRoutes:
             ),
             *EnsembleRoutes(self._context).list_endpoints(),
             *QuorumRoutes(self._context).list_endpoints(),
+            *SecretsRoutes(self._context).list_endpoints(),
             *PrivacyRoutes(self._context, self.shards, self.damaged_ids).list_endpoints(),
             # A slow download keeps its pin, so backups do not share their pins with exports and previews.
             *BackupRoutes(self._context, ShardService(self._context)).list_endpoints(),
@@ -256,7 +259,7 @@ class CoreRoutes:
 
     async def get_status(self, request: Request) -> Response:
         """Return the cluster's health and state. Without a leader, the 503 body also has `health` and `problems`."""
-        query, is_admin = decode_query(request, StatusQuery), request.scope["token_scope"] == "admin"
+        query, is_admin = decode_query(request, StatusQuery), get_caller(request).has_scope("admin")
         return await create_status_response(self._context.leader, query, is_admin)
 
     async def get_version(self, request: Request) -> Response:

@@ -10,7 +10,7 @@ from collections.abc import Generator
 import uvicorn
 
 from expunge.config import ProcessSettings
-from expunge.services.authorization import Authorizer
+from expunge.services.authorization import Authorizer, compute_gateway_digests
 from expunge.services.gateway.connection_limits import get_connection_limits
 from expunge.services.gateway.context import GatewayContext
 from expunge.services.gateway.erasure_requests import ErasureTargets, create_requests
@@ -19,6 +19,7 @@ from expunge.services.gateway.http_protocol import BoundedHttpProtocol
 from expunge.services.gateway.monitoring import MonitoringRoutes
 from expunge.services.gateway.routes import CoreRoutes
 from expunge.transport.listener import Listener
+from expunge.transport.secrets_file import watch_secrets
 from expunge.transport.tls import create_server_context
 
 DRAIN_TIMEOUT_SECONDS = 2
@@ -56,9 +57,8 @@ async def run_gateway(settings: ProcessSettings, stop: asyncio.Event) -> None:
     context = GatewayContext(settings)
     routes = CoreRoutes(context)
     monitoring = MonitoringRoutes(context, routes.list_endpoints(), routes.erasures.has_leader, stop)
-    application = GatewayApplication(
-        monitoring.endpoints, Authorizer(settings.secrets), monitoring.metrics.count_response
-    )
+    authorizer = Authorizer(watch_secrets(settings).derive_value(compute_gateway_digests))
+    application = GatewayApplication(monitoring.endpoints, authorizer, monitoring.metrics.count_response)
     server = _Server(_create_server_config(settings, application))
     # Loads the hashing kernels, so that the first erasure does not wait for them.
     create_requests([ErasureTargets(["0"], [None], 0)], context.tombstone_key, context.ensemble)

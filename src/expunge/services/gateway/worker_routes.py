@@ -10,9 +10,8 @@ from starlette.responses import Response
 from expunge.api import PredictorList
 from expunge.config import ClusterConfig
 from expunge.data.tombstones.keys import derive_key, derive_training_keys
-from expunge.errors import ForbiddenError, UnavailableError
+from expunge.errors import UnavailableError
 from expunge.format_versions import PROTOCOL_VERSION
-from expunge.services.authorization import parse_bearer_token
 from expunge.services.gateway.context import GatewayContext
 from expunge.services.gateway.http import Endpoint, create_json_response, decode_body, read_body
 from expunge.services.identity import create_identity
@@ -22,10 +21,10 @@ from expunge.services.worker.protocol import (
     Enrollment,
     EnrollmentRequest,
     check_worker_protocol,
-    derive_relay_token,
+    compute_relay_salt,
 )
 from expunge.transport.certificates import CertificateAuthority
-from expunge.transport.tls import read_ca_certificates
+from expunge.transport.tls import watch_authorities
 
 MAX_BODY_BYTES = 4096
 CATALOG_TIMEOUT_SECONDS = 2
@@ -59,7 +58,7 @@ class WorkerRoutes:
         """Return the configuration and the credentials with which `expunge worker` joins. This changes no state."""
         body = decode_body(await read_body(request, MAX_BODY_BYTES), EnrollmentRequest)
         check_worker_protocol(PROTOCOL_VERSION, body.protocol_version)
-        settings, token = self._settings, parse_bearer_token(request.headers["authorization"].encode()).decode()
+        settings = self._settings
         with contextlib.suppress(UnavailableError):  # A worker's predictors can start without a leader.
             await self._context.fetch_catalog(CATALOG_TIMEOUT_SECONDS)
         cluster = ClusterConfig(tuple(self._context.nodes), allow_plaintext=settings.config.cluster.allow_plaintext)
@@ -68,23 +67,12 @@ class WorkerRoutes:
             config=replace(settings.config, cluster=cluster),
             model_version=settings.model_version,
             ensembles=self._context.catalog.ensembles,
-            relay_token=derive_relay_token(
-                self._select_worker_token(token), token, create_identity(settings), settings.cluster_id
-            ),
+            relay_salt=compute_relay_salt(create_identity(settings), settings.cluster_id),
             training_keys=derive_training_keys(self._context.tombstone_key) if body.has_trainers else {},
         )
         if tls := settings.config.cluster.tls:
-            enrollment = replace(enrollment, ca_certificate=read_ca_certificates(tls))
+            enrollment = replace(enrollment, ca_certificate=watch_authorities(tls.ca_file).get_value().certificates)
             if body.predictor_host:
                 _, certificate, key = self._authority.issue_credentials("worker", [body.predictor_host])
                 enrollment = replace(enrollment, predictor_certificate=certificate.decode(), predictor_key=key.decode())
         return create_json_response(enrollment)
-
-    def _select_worker_token(self, token: str) -> str:
-        """Return the caller's `token` if it is a value of `worker_token`. The admin gets the current one."""
-        tokens = self._settings.secrets.list_accepted_values("worker_token")
-        if not tokens:
-            raise ForbiddenError(
-                "the cluster has no worker_token; create one with `expunge rotate-secrets`, and restart the nodes"
-            )
-        return token if token in tokens else tokens[0]

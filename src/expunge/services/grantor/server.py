@@ -21,7 +21,8 @@ from expunge.services.pacing import MIN_DELAY_SECONDS
 from expunge.services.pauses import PauseDetector
 from expunge.services.store.concurrency import run_until_stopped
 from expunge.storage.quorum_view import QuorumView, open_quorum_view
-from expunge.transport.rpc import RpcPool, RpcServer
+from expunge.transport.rpc import RpcPool
+from expunge.transport.secrets_file import create_internal_pool, create_internal_server
 
 logger = logging.getLogger(__name__)
 
@@ -177,11 +178,9 @@ class GrantorService:
 
 async def run_grantor(settings: ProcessSettings, stop: asyncio.Event) -> None:
     node, config = settings.node, settings.config
-    pool = RpcPool(settings.secrets.internal_token, config.cluster.tls)
-    tokens = settings.secrets.list_accepted_values("internal_token")
-    server = RpcServer(
-        tokens,
-        config.cluster.tls,
+    pool = create_internal_pool(settings)
+    server = create_internal_server(
+        settings,
         {
             RenewLease: lambda request: service.renew_lease(request),
             RenewLeases: lambda request: service.renew_leases(request),

@@ -6,7 +6,7 @@ from typing import Protocol
 
 from expunge.catalog import PROMOTED_MODEL_NAME, Catalog
 from expunge.errors import InvalidInputError, NotFoundError, UnavailableError
-from expunge.services.authorization import ScopeChecker
+from expunge.services.authorization import Authorizer
 from expunge.services.content_encoding import is_gzip_encoded, iterate_gzip_chunks
 from expunge.services.predictor import open_inference
 from expunge.services.predictor.batcher import PredictionBatcher
@@ -63,7 +63,7 @@ def add_decompression(handler: Handler, headers: dict[bytes, bytes]) -> Handler:
 
 class Routes:
     def __init__(
-        self, authorizer: ScopeChecker, batcher: PredictionBatcher, status: PredictorStatus, feature_count: int
+        self, authorizer: Authorizer, batcher: PredictionBatcher, status: PredictorStatus, feature_count: int
     ) -> None:
         self._authorizer = authorizer
         self._batcher = batcher

@@ -6,7 +6,7 @@ import gc
 import resource
 import secrets
 import threading
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 from expunge.catalog import MAX_ENSEMBLE_COUNT, MAX_SHARD_COUNT, Catalog, is_plug_in
@@ -17,7 +17,7 @@ from expunge.models.ensemble import create_fusion
 from expunge.models.registry import load_model
 from expunge.protocol import WORKER_NAME_PREFIX
 from expunge.services.agent.client import AgentGrantorClient, AgentLeaderClient, AgentLink
-from expunge.services.authorization import Authorizer, DigestAuthorizer, TokenDigests
+from expunge.services.authorization import Authorizer, TokenDigests, compute_predictor_digests
 from expunge.services.clock import follow_hardware_clock, read_clock, read_lease_clock
 from expunge.services.ensemble_models import select_built_in_specification
 from expunge.services.grantor.client import GrantorCaller, GrantorClient
@@ -41,6 +41,7 @@ from expunge.storage.objects.interface import ObjectStore
 from expunge.storage.quorum_view import open_quorum_view
 from expunge.transport.listener import Listener
 from expunge.transport.rpc import RpcPool
+from expunge.transport.secrets_file import create_internal_pool, watch_secrets
 from expunge.transport.tls import create_server_context
 
 MAX_CONNECTION_COUNT = 16384
@@ -101,7 +102,7 @@ class Predictor:
         pool: RpcPool,
         http_limits: HttpLimits,
         wait_limits: WaitLimits,
-        token_digests: TokenDigests | None = None,
+        get_token_digests: Callable[[], TokenDigests] | None = None,
         agent: AgentGrantorClient | None = None,
     ) -> None:
         config, node = settings.config, settings.node
@@ -124,7 +125,10 @@ class Predictor:
             Path(settings.node_directory), settings.process_index, config.serving.processes_per_node
         )
         self._batcher = PredictionBatcher(lease, loader, rounds, self._metrics, wait_limits, self._tasks)
-        self._authorizer = DigestAuthorizer(token_digests or Authorizer(settings.secrets).compute_token_digests())
+        self._authorizer = Authorizer(
+            get_token_digests or watch_secrets(settings).derive_value(compute_predictor_digests)
+        )
+        self._cached_token_digests = self._authorizer.get_digests()
         routes = Routes(self._authorizer, self._batcher, self, config.ensemble.feature_count)
         self._http = HttpServer(routes.route_request, http_limits, self._metrics)
 
@@ -163,10 +167,11 @@ class Predictor:
         self._rounds.stop_rounds()
         self._poller.stop_polling()
 
-    def set_token_digests(self, token_digests: TokenDigests) -> None:
-        if token_digests != self._authorizer.token_digests:
-            self._authorizer.token_digests = token_digests
-            self._http.head_cache.clear()  # A cached head is not authorized again.
+    def _drop_outdated_heads(self) -> None:
+        """A cached head is not authorized again."""
+        if (token_digests := self._authorizer.get_digests()) is not self._cached_token_digests:
+            self._cached_token_digests = token_digests
+            self._http.head_cache.clear()
 
     def is_serving(self) -> bool:
         has_lease = self._lease.is_held(read_lease_clock())
@@ -208,6 +213,7 @@ class Predictor:
             await asyncio.sleep(MAINTENANCE_INTERVAL_SECONDS)
             # The nominal interval, so that a pause of this process does not count against its clients.
             self._http.enforce_timeouts(MAINTENANCE_INTERVAL_SECONDS)
+            self._drop_outdated_heads()
             self._batcher.check_waiting_requests()
             self._rounds.update_stop_reason()
             self._poller.predictions_per_second = self._metrics.sample_prediction_rate()
@@ -233,9 +239,9 @@ def prepare_predictor_process(settings: ProcessSettings) -> HttpLimits:
 
 
 async def run_predictor(settings: ProcessSettings, stop: asyncio.Event) -> None:
-    config, http_limits = settings.config, prepare_predictor_process(settings)
+    http_limits = prepare_predictor_process(settings)
     async with contextlib.AsyncExitStack() as stack:
-        pool = RpcPool(settings.secrets.internal_token, config.cluster.tls)
+        pool = create_internal_pool(settings)
         metadata_store = open_metadata_store(settings)
         object_store = open_object_store(settings, pool)
         for resource_owner in (pool, metadata_store, object_store):

@@ -39,10 +39,11 @@ from expunge.services.sums.protocol import (
 )
 from expunge.services.sums.reducer_client import ReducerClient
 from expunge.services.sums.result_cache import ResultCache
-from expunge.services.worker.relay import list_relay_tokens
+from expunge.services.worker.relay import watch_relay_tokens
 from expunge.storage.objects.backends import open_object_store
 from expunge.storage.quorum_view import open_quorum_view
-from expunge.transport.rpc import Handler, RpcPool, RpcServer
+from expunge.transport.rpc import Handler, RpcPool
+from expunge.transport.secrets_file import create_internal_pool, create_internal_server
 
 # A reducer passes new ledger entries on to this many others.
 LEDGER_FAN_OUT = 4
@@ -79,8 +80,8 @@ class Reducer:
             SumModels: self._sum_models,
             ReadCachedAncestors: self._entries.read_ancestors,
         }
-        self._server = RpcServer(settings.secrets.list_accepted_values("internal_token"), cluster.tls, handlers)
-        self._server.add_tokens(list_relay_tokens(settings), predictor_handlers)
+        self._server = create_internal_server(settings, handlers)
+        self._server.add_tokens(watch_relay_tokens(settings), predictor_handlers)
 
     async def run(self, stop: asyncio.Event) -> None:
         node = self._settings.node
@@ -188,5 +189,5 @@ def _load_fusion(ensemble: EnsembleDefinition, identity: ClusterIdentity) -> Fus
 async def run_reducer(settings: ProcessSettings, stop: asyncio.Event) -> None:
     # A full collection would otherwise visit every object of Numba and NumPy, and stall all calls.
     gc.freeze()
-    async with RpcPool(settings.secrets.internal_token, settings.config.cluster.tls) as pool:
+    async with create_internal_pool(settings) as pool:
         await Reducer(settings, pool).run(stop)

@@ -19,6 +19,7 @@ from expunge.services.bases.server import BaseServer
 from expunge.services.bucket_check import BucketChecker
 from expunge.services.identity import create_identity
 from expunge.services.leader_client import LeaderClient
+from expunge.services.secrets_state import find_reload_error
 from expunge.services.store.bucket_directory import BucketDirectory
 from expunge.services.store.bucket_verifier import BucketVerifier
 from expunge.services.store.catalog_copy import CatalogWriter
@@ -43,7 +44,7 @@ from expunge.services.store.restore_service import create_restore_handlers
 from expunge.services.store.sweeper import Sweeper
 from expunge.services.store.write_behind import WriteBehind
 from expunge.services.sums.protocol import ClusterLayout, GetClusterLayout
-from expunge.services.worker.relay import WorkerRelay, list_relay_tokens
+from expunge.services.worker.relay import WorkerRelay, watch_relay_tokens
 from expunge.storage.archive.location import create_claim
 from expunge.storage.bucket.objects import Bucket
 from expunge.storage.objects.backends import open_bucket, open_object_store, open_prefix_claim
@@ -52,7 +53,8 @@ from expunge.storage.objects.inventory import RecoverBatches, RecoveredBatches, 
 from expunge.storage.objects.protocol import GetCatchUpWaitReason, ReportCorruptCopy, UploadObject
 from expunge.storage.objects.restore_files import delete_restore_files, write_restore_marker
 from expunge.storage.quorum_view import open_quorum_view
-from expunge.transport.rpc import Handler, RpcPool, RpcServer
+from expunge.transport.rpc import Handler, RpcPool
+from expunge.transport.secrets_file import create_internal_pool, create_internal_server
 from expunge.transport.tls import find_near_expiry
 
 logger = logging.getLogger(__name__)
@@ -131,11 +133,11 @@ class Store:
         self.request_types = list(handlers)
         handlers = {request_type: self._refuse_while_draining(handler) for request_type, handler in handlers.items()}
         handlers[GetCatchUpWaitReason] = self._get_catch_up_wait_reason
-        self._server = RpcServer(settings.secrets.list_accepted_values("internal_token"), cluster.tls, handlers)
+        self._server = create_internal_server(settings, handlers)
         self._relay = WorkerRelay(settings, pool, self._objects)
         worker_handlers = self._relay.get_handlers() | self._bases.get_worker_handlers()
         self._server.add_tokens(
-            list_relay_tokens(settings),
+            watch_relay_tokens(settings),
             {request_type: self._refuse_while_draining(handler) for request_type, handler in worker_handlers.items()},
         )
 
@@ -297,7 +299,8 @@ class Store:
             known_term=known_view.leader_term,
             known_round=known_view.round,
             disk_bytes_per_second=self._directory.disk.scheduler.controller.estimate_disk_speed(),
-            certificate_expiry_time=find_near_expiry(config.cluster.tls),
+            certificate_expiry_time=find_near_expiry(config.cluster.tls, config.cluster.etcd_tls),
+            reload_error=find_reload_error(self._settings),
             oldest_unwritten_seconds=self._directory.get_oldest_buffered_seconds(),
             missing_copy_count=self._repairer.get_missing_copy_count(),
             lost_keys=self._repairer.list_lost_keys(),
@@ -355,7 +358,7 @@ async def _wait_for_empty_disk(
 
     handlers: dict[type[Request[Any]], Handler] = dict.fromkeys(request_types, refuse_call)
     handlers[GetCatchUpWaitReason] = get_wait_reason
-    server = RpcServer(settings.secrets.list_accepted_values("internal_token"), settings.config.cluster.tls, handlers)
+    server = create_internal_server(settings, handlers)
     await server.start(settings.get_listen_host(), settings.node.get_port("store"))
     while not stop.is_set() and Path(settings.node_directory, "disk_id").exists():
         await asyncio.sleep(_RETRY_SECONDS)
@@ -363,8 +366,7 @@ async def _wait_for_empty_disk(
 
 
 async def run_store(settings: ProcessSettings, stop: asyncio.Event) -> None:
-    cluster = settings.config.cluster
-    pool = RpcPool(settings.secrets.internal_token, cluster.tls)
+    pool = create_internal_pool(settings)
     # A restore's checkpoints have no later job to replace them, so they go to the disk at once.
     buffer_bytes = 0 if settings.is_restoring else int(settings.memory_bytes * BUFFER_MEMORY_SHARE)
     cache_bytes = int(settings.memory_bytes * CACHE_MEMORY_SHARE)

@@ -55,7 +55,7 @@ from expunge.training.compilation import compile_kernels
 from expunge.training.context import JobContext
 from expunge.training.jobs import run_job
 from expunge.training.training_state import LocalTrainingState, TrainingState
-from expunge.transport.rpc import RpcPool
+from expunge.transport.secrets_file import create_internal_pool
 
 logger = logging.getLogger(__name__)
 
@@ -355,8 +355,7 @@ class Trainer:
 
 async def run_trainer(settings: ProcessSettings, stop: asyncio.Event) -> None:
     await asyncio.to_thread(compile_kernels, select_built_in_specification(settings.config.get_specification()))
-    cluster = settings.config.cluster
-    pool = RpcPool(settings.secrets.internal_token, cluster.tls)
+    pool = create_internal_pool(settings)
     object_store = open_object_store(settings, pool)
     ledger = NodeLedger(pool, open_quorum_view(settings), settings.node)
     audit_ledger = AuditLedger(ledger)

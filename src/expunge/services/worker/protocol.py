@@ -1,5 +1,6 @@
 """What a worker receives when it joins, and its calls besides those in `agent.protocol.FORWARDED_REQUEST_TYPES`."""
 
+import hashlib
 import hmac
 from typing import Annotated
 
@@ -37,7 +38,8 @@ class Enrollment(EnrollmentHeader, frozen=True, kw_only=True):
     config: Config
     model_version: str
     ensembles: tuple[EnsembleDefinition, ...]
-    relay_token: str
+    # See `derive_relay_token`.
+    relay_salt: str
     training_keys: dict[str, bytes]
     # PEM. All are empty without TLS, and the last two for a worker without predictors.
     ca_certificate: str = ""
@@ -57,13 +59,14 @@ def check_worker_protocol(cluster_version: int, worker_version: int) -> None:
         )
 
 
-def derive_relay_token(worker_token: str, enrollment_token: str, identity: ClusterIdentity, cluster_id: str) -> str:
-    """A worker outlives restarts of its cluster. If that returns with another id, model or key, it refuses this token.
+def compute_relay_salt(identity: ClusterIdentity, cluster_id: str) -> str:
+    """A worker outlives restarts of its cluster. If that returns with another id, model or key, its salt differs."""
+    return hashlib.sha256(msgspec.json.encode([identity, cluster_id], order="sorted")).hexdigest()
 
-    It also does once either token is retired. `enrollment_token` is `worker_token` itself, or an admin token.
-    """
-    message = msgspec.json.encode([enrollment_token, identity, cluster_id], order="sorted")
-    return hmac.digest(worker_token.encode(), message, "sha256").hex()
+
+def derive_relay_token(token: str, relay_salt: str) -> str:
+    """Return what a worker presents to the relays. They accept it while `token` has the worker scope."""
+    return hmac.digest(token.encode(), f"expunge relay token {relay_salt}".encode(), "sha256").hex()
 
 
 class GetObjectRange(BulkRequest[memoryview], frozen=True):
@@ -94,3 +97,7 @@ class RelayRound(Request[list[LeaseReply]], frozen=True):
 
 class GetTokenDigests(Request[TokenDigests], frozen=True):
     pass
+
+
+class GetAuthorities(Request[str], frozen=True):
+    """Return the certificates of the node's `ca_file`, as PEM."""

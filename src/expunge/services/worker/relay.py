@@ -4,6 +4,7 @@ A worker therefore needs no credential for the controllers, the grantors, the le
 """
 
 import asyncio
+from collections.abc import Callable
 from typing import Any
 
 from expunge import protocol
@@ -13,16 +14,18 @@ from expunge.formats import ObjectReference, parse_shard_group
 from expunge.protocol import Reply, Request
 from expunge.services.agent.client import AgentLeaderClient
 from expunge.services.agent.protocol import FORWARDED_REQUEST_TYPES
-from expunge.services.authorization import Authorizer, TokenDigests
+from expunge.services.authorization import TokenDigests, compute_predictor_digests, iterate_tokens
 from expunge.services.grantor.client import GrantorClient
 from expunge.services.identity import create_identity
 from expunge.services.node_ledger import NodeLedger, ReadCachedAncestors
 from expunge.services.worker.protocol import (
+    GetAuthorities,
     GetObjectRange,
     GetTokenDigests,
     PutObject,
     ReadServingKeys,
     RelayRound,
+    compute_relay_salt,
     derive_relay_token,
 )
 from expunge.storage.ledger.protocol import ReadShardEntries
@@ -31,18 +34,20 @@ from expunge.storage.metadata.interface import MetadataStore
 from expunge.storage.objects.interface import ObjectStore, check_digest
 from expunge.storage.quorum_view import open_quorum_view
 from expunge.transport.rpc import Handler, RpcPool
+from expunge.transport.secrets_file import watch_secrets
+from expunge.transport.tls import watch_authorities
 
 SERVING_KEY_PREFIX = "serving/"
 LEADER_TIMEOUT_SECONDS = 2
 
 
-def list_relay_tokens(settings: ProcessSettings) -> list[str]:
-    identity = create_identity(settings)
-    return [
-        derive_relay_token(worker_token, enrollment_token, identity, settings.cluster_id)
-        for worker_token in settings.secrets.list_accepted_values("worker_token")
-        for enrollment_token in (worker_token, *settings.secrets.list_accepted_values("token"))
-    ]
+def watch_relay_tokens(settings: ProcessSettings) -> Callable[[], list[str]]:
+    salt = compute_relay_salt(create_identity(settings), settings.cluster_id)
+    return watch_secrets(settings).derive_value(
+        lambda secrets: [
+            derive_relay_token(token, salt) for token, caller in iterate_tokens(secrets) if caller.has_scope("worker")
+        ]
+    )
 
 
 class WorkerRelay:
@@ -56,6 +61,7 @@ class WorkerRelay:
         self._ledger = NodeLedger(pool, open_quorum_view(settings), settings.node)
         self._grantors = GrantorClient(pool, open_quorum_view(settings))
         self._metadata_store: MetadataStore | None = None
+        self._get_digests = watch_secrets(settings).derive_value(compute_predictor_digests)
 
     def get_handlers(self) -> dict[type[Request[Any]], Handler]:
         return {
@@ -69,6 +75,7 @@ class WorkerRelay:
             ReadServingKeys: self._read_serving_keys,
             RelayRound: lambda round_: self._grantors.collect_replies(round_.request),
             GetTokenDigests: self._get_token_digests,
+            GetAuthorities: self._get_authorities,
         }
 
     async def close(self) -> None:
@@ -101,4 +108,8 @@ class WorkerRelay:
         return await self._metadata_store.read(request.keys)
 
     async def _get_token_digests(self, request: GetTokenDigests) -> TokenDigests:
-        return Authorizer(self._settings.secrets).compute_token_digests()
+        return self._get_digests()
+
+    async def _get_authorities(self, request: GetAuthorities) -> str:
+        tls = self._settings.config.cluster.tls
+        return watch_authorities(tls.ca_file).get_value().certificates if tls else ""

@@ -2,11 +2,13 @@
 
 import asyncio
 import contextlib
+from pathlib import Path
 
+from expunge.client.tokens import Token, watch_token
 from expunge.config import ProcessSettings
 from expunge.data.tombstones.keys import RestrictedKey
 from expunge.data.tombstones.runs import TombstoneRun
-from expunge.errors import UnavailableError
+from expunge.errors import UnauthorizedError, UnavailableError
 from expunge.models.bases import get_base_store
 from expunge.protocol import GetLedgerHead
 from expunge.services.authorization import TokenDigests
@@ -24,17 +26,20 @@ from expunge.services.worker.clients import (
     RelayedMetadata,
     RelayedObjectStore,
 )
-from expunge.services.worker.protocol import Enrollment, GetTokenDigests
+from expunge.services.worker.protocol import Enrollment, GetAuthorities, GetTokenDigests, derive_relay_token
+from expunge.storage.disk.durability import replace_file
 from expunge.transport.rpc import RpcPool
 
-TOKEN_REFRESH_SECONDS = 1
+REFRESH_INTERVAL_SECONDS = 1
 
 
 class WorkerServices:
     """Holds no connection between calls, so a process may fork after `load_tombstones`."""
 
-    def __init__(self, enrollment: Enrollment) -> None:
-        self._relay_token = enrollment.relay_token
+    def __init__(self, enrollment: Enrollment, token: Token) -> None:
+        self._get_relay_token = watch_token(token).derive_value(
+            lambda value: derive_relay_token(value, enrollment.relay_salt)
+        )
         self._key = RestrictedKey(enrollment.training_keys)
         self._downloading_role = "trainer" if enrollment.training_keys else "predictor"
         self._tombstone_runs: list[TombstoneRun] = []
@@ -51,7 +56,7 @@ class WorkerServices:
         leader, ledger, objects = RelayedLeader(relay), RelayedLedger(relay), RelayedObjectStore(relay)
         follower = TombstoneFollower(ledger, self._key, None, self._tombstone_runs)
         async with asyncio.TaskGroup() as tasks:
-            downloads = tasks.create_task(self._follow_bases(settings))
+            downloads = tasks.create_task(self._follow_nodes(settings, relay))
             await Trainer(settings, leader, objects, follower, AuditLedger(ledger)).run_until_stopped(stop)
             downloads.cancel()
 
@@ -59,14 +64,22 @@ class WorkerServices:
         limits = prepare_predictor_process(settings)
         relay = self._create_relay_client(settings)
         token_digests = await _fetch_token_digests(relay)
+
+        async def follow_token_rotations() -> None:
+            nonlocal token_digests
+            while True:
+                await asyncio.sleep(REFRESH_INTERVAL_SECONDS)
+                if (new_digests := await _fetch_token_digests(relay)) != token_digests:
+                    token_digests = new_digests
+
         leader, metadata, objects = RelayedLeader(relay), RelayedMetadata(relay), RelayedObjectStore(relay)
         grantors = RelayedGrantors(relay, stop.set)  # The worker then starts a predictor without any model.
         predictor = Predictor(
-            settings, leader, grantors, metadata, objects, relay.pool, limits, WaitLimits(), token_digests
+            settings, leader, grantors, metadata, objects, relay.pool, limits, WaitLimits(), lambda: token_digests
         )
         async with asyncio.TaskGroup() as tasks:
-            refresh = tasks.create_task(_follow_token_rotations(relay, predictor))
-            downloads = tasks.create_task(self._follow_bases(settings))
+            refresh = tasks.create_task(follow_token_rotations())
+            downloads = tasks.create_task(self._follow_nodes(settings, relay))
             await predictor.serve(stop)
             refresh.cancel()
             downloads.cancel()
@@ -76,26 +89,31 @@ class WorkerServices:
             downloader = BaseDownloader(get_base_store(settings.node_directory), pool)
             await downloader.try_downloads(digests, settings.config.cluster.nodes)
 
-    async def _follow_bases(self, settings: ProcessSettings) -> None:
-        """One process of a worker downloads the bases of new ensembles for all."""
+    async def _follow_nodes(self, settings: ProcessSettings, relay: RelayClient) -> None:
+        """One process of a worker downloads the bases of new ensembles, and the authorities, for all."""
         if (settings.role, settings.process_index) == (self._downloading_role, 0):
-            async with self._create_relay_client(settings).pool as pool:
+            async with self._create_relay_client(settings).pool as pool, asyncio.TaskGroup() as tasks:
+                if tls := settings.config.cluster.tls:
+                    tasks.create_task(_follow_authorities(relay, Path(tls.ca_file)))
                 downloader = BaseDownloader(get_base_store(settings.node_directory), pool)
                 await downloader.follow_nodes(settings.config.cluster.nodes)
 
     def _create_relay_client(self, settings: ProcessSettings) -> RelayClient:
         cluster = settings.config.cluster
-        return RelayClient(RpcPool(self._relay_token, cluster.tls), cluster.nodes)
+        return RelayClient(RpcPool(self._get_relay_token, cluster.tls), cluster.nodes)
 
 
-async def _follow_token_rotations(relay: RelayClient, predictor: Predictor) -> None:
+async def _follow_authorities(relay: RelayClient, ca_path: Path) -> None:
+    """Copy a node's authorities to `ca_path`, from which each process of the worker reloads them."""
     while True:
-        await asyncio.sleep(TOKEN_REFRESH_SECONDS)
-        predictor.set_token_digests(await _fetch_token_digests(relay))
+        await asyncio.sleep(REFRESH_INTERVAL_SECONDS)
+        with contextlib.suppress(UnavailableError, UnauthorizedError, OSError):
+            if (certificates := await relay.call(GetAuthorities())) != ca_path.read_text():
+                replace_file(str(ca_path), certificates.encode(), should_sync=False)
 
 
 async def _fetch_token_digests(relay: RelayClient) -> TokenDigests:
     while True:
         with contextlib.suppress(UnavailableError):
             return await relay.call(GetTokenDigests())
-        await asyncio.sleep(TOKEN_REFRESH_SECONDS)
+        await asyncio.sleep(REFRESH_INTERVAL_SECONDS)

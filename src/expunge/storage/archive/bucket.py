@@ -7,7 +7,7 @@ import obstore
 
 from expunge.config import S3Config
 from expunge.errors import NotFoundError, UnavailableError
-from expunge.storage.bucket.s3_client import create_store, delete_keys, translate_errors
+from expunge.storage.bucket.s3_client import delete_keys, translate_errors, watch_store
 from expunge.storage.bucket.s3_listing import list_directory_async
 
 
@@ -16,8 +16,8 @@ class BucketFiles:
 
     def __init__(self, config: S3Config, prefix: str) -> None:
         # The callers retry, and report each failure meanwhile.
-        self._store = create_store(config, prefix, retry_timeout_seconds=0)
-        self._root_store = create_store(config, "", retry_timeout_seconds=0)
+        self._get_store = watch_store(config, prefix, retry_timeout_seconds=0)
+        self._get_root_store = watch_store(config, "", retry_timeout_seconds=0)
         self._prefix = prefix
 
     async def create_directory(self, directory: str) -> None:
@@ -25,18 +25,18 @@ class BucketFiles:
 
     async def write_file(self, key: str, data: bytes) -> None:
         with _raise_unavailable():
-            await obstore.put_async(self._store, key, data, use_multipart=False)
+            await obstore.put_async(self._get_store(), key, data, use_multipart=False)
 
     async def read_file(self, key: str) -> bytes:
         with _raise_unavailable():
-            return bytes(await (await obstore.get_async(self._store, key)).bytes_async())
+            return bytes(await (await obstore.get_async(self._get_store(), key)).bytes_async())
 
     async def list_names(self, directory: str) -> list[str]:
         with _raise_unavailable():
-            return await list_directory_async(self._root_store, f"{self._prefix}/{directory}")
+            return await list_directory_async(self._get_root_store(), f"{self._prefix}/{directory}")
 
     async def delete_files(self, keys: list[str]) -> None:
-        await delete_keys(self._store, keys)
+        await delete_keys(self._get_store(), keys)
 
 
 @contextlib.contextmanager

@@ -14,7 +14,7 @@ import obstore
 from expunge.config import S3Config
 from expunge.errors import NotFoundError, UnavailableError
 from expunge.storage.bucket import s3_client
-from expunge.storage.bucket.s3_client import S3Error, create_store, delete_keys, translate_errors
+from expunge.storage.bucket.s3_client import S3Error, delete_keys, translate_errors, watch_store
 from expunge.storage.bucket.s3_listing import check_key_order
 
 SAFETY_CHECK_INTERVAL_SECONDS = 10
@@ -50,10 +50,10 @@ class Bucket:
     ) -> None:
         """`check_claim` precedes writes and deletions, at most every SAFETY_CHECK_INTERVAL_SECONDS."""
         self._check_claim = check_claim
-        self._store = create_store(config, prefix_name)
-        self._read_store = create_store(config, prefix_name, _DISABLED_TIMEOUT_SECONDS)
+        self._get_store = watch_store(config, prefix_name)
+        self._get_read_store = watch_store(config, prefix_name, _DISABLED_TIMEOUT_SECONDS)
         # obstore's own retries would hide a PUT whose outcome is unknown.
-        self._write_store = create_store(config, prefix_name, _DISABLED_TIMEOUT_SECONDS, retry_timeout_seconds=0)
+        self._get_write_store = watch_store(config, prefix_name, _DISABLED_TIMEOUT_SECONDS, retry_timeout_seconds=0)
         self._safety_check_lock = asyncio.Lock()
         self._safety_check_time = -math.inf
         # Why the last check found the bucket versioned. Each check leaves a version there.
@@ -69,7 +69,7 @@ class Bucket:
                 with translate_errors():
                     async with asyncio.timeout(_compute_request_timeout(len(data))):
                         # The parts of an abandoned multipart upload are not listed, so no sweep would remove them.
-                        await obstore.put_async(self._write_store, key, data, use_multipart=False)
+                        await obstore.put_async(self._get_write_store(), key, data, use_multipart=False)
                 return
             except S3Error as error:
                 is_client_error = error.status // 100 == 4
@@ -88,7 +88,7 @@ class Bucket:
             with translate_errors():
                 async with asyncio.timeout(compute_transfer_timeout(size)):
                     # HTTP has no empty range, and a HEAD response cannot tell NoSuchKey from NoSuchBucket.
-                    data = await obstore.get_range_async(self._read_store, key, start=offset, length=max(size, 1))
+                    data = await obstore.get_range_async(self._get_read_store(), key, start=offset, length=max(size, 1))
         except S3Error as error:
             if error.status != HTTPStatus.REQUESTED_RANGE_NOT_SATISFIABLE:
                 raise
@@ -99,12 +99,14 @@ class Bucket:
         """obstore parses an error document with status 200 as an empty last page, so a listing must reach a probe."""
         probe_key = _create_probe_key()
         with translate_errors():
-            await obstore.put_async(self._store, probe_key, b"")
+            await obstore.put_async(self._get_store(), probe_key, b"")
         try:
             with translate_errors():
-                keys = [item["path"] async for page in obstore.list(self._store, chunk_size=1000) for item in page]
+                keys = [
+                    item["path"] async for page in obstore.list(self._get_store(), chunk_size=1000) for item in page
+                ]
         finally:
-            await delete_keys(self._store, [probe_key])
+            await delete_keys(self._get_store(), [probe_key])
         check_key_order(keys)
         if probe_key not in keys:
             raise S3Error(f"S3: the listing of {len(keys)} keys is incomplete, because it lacks {probe_key=}")
@@ -113,7 +115,7 @@ class Bucket:
     async def delete(self, keys: Sequence[str]) -> None:
         """Delete `keys`, some of which may be absent."""
         await self._check_safety()
-        await delete_keys(self._store, keys, is_verified=True)
+        await delete_keys(self._get_store(), keys, is_verified=True)
 
     async def _check_safety(self) -> None:
         async with self._safety_check_lock:
@@ -132,14 +134,14 @@ class Bucket:
         """
         key = _create_probe_key()
         with translate_errors():
-            version = (await obstore.put_async(self._store, key, b""))["version"]
-        await delete_keys(self._store, [key])
+            version = (await obstore.put_async(self._get_store(), key, b""))["version"]
+        await delete_keys(self._get_store(), [key])
         if version in (None, "null"):
             return None
         with contextlib.suppress(NotFoundError):
             try:
                 with translate_errors():
-                    await obstore.get_async(self._store, key, options={"version": str(version)})
+                    await obstore.get_async(self._get_store(), key, options={"version": str(version)})
             except S3Error as error:
                 if error.status != HTTPStatus.FORBIDDEN:
                     raise

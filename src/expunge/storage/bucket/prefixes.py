@@ -16,7 +16,7 @@ from expunge.config import S3Config, Secrets
 from expunge.data.tombstones.keys import compute_key_fingerprint
 from expunge.errors import NotFoundError, UnavailableError
 from expunge.identity.claims import Claim, judge_claim
-from expunge.storage.bucket.s3_client import create_store, translate_errors
+from expunge.storage.bucket.s3_client import translate_errors, watch_store
 
 
 def format_key_fingerprint(secrets: Secrets) -> str:
@@ -32,19 +32,19 @@ class PrefixClaim:
     """Every method raises UnavailableError if the bucket does not answer."""
 
     def __init__(self, config: S3Config, secrets: Secrets, prefix_name: str) -> None:
-        self._store = create_store(config, f"{format_key_fingerprint(secrets)}-claims")
+        self._get_store = watch_store(config, f"{format_key_fingerprint(secrets)}-claims")
         self._prefix_name = prefix_name
 
     async def read_claim(self) -> Claim | None:
         try:
             with translate_errors():
-                data = await (await obstore.get_async(self._store, self._prefix_name)).bytes_async()
+                data = await (await obstore.get_async(self._get_store(), self._prefix_name)).bytes_async()
             return msgspec.json.decode(data, type=Claim)
         except NotFoundError:
             return None
         except msgspec.DecodeError as error:
             raise UnavailableError(
-                f"S3: delete the damaged {self._store.prefix}/{self._prefix_name}: {error}"
+                f"S3: delete the damaged {self._get_store().prefix}/{self._prefix_name}: {error}"
             ) from None
 
     async def claim_prefix(self, local: Claim) -> None:
@@ -60,4 +60,4 @@ class PrefixClaim:
             )
         if stored is None or local.incarnation > stored.incarnation:
             with translate_errors():
-                await obstore.put_async(self._store, self._prefix_name, msgspec.json.encode(local))
+                await obstore.put_async(self._get_store(), self._prefix_name, msgspec.json.encode(local))

@@ -13,7 +13,7 @@ import obstore
 from expunge.config import S3Config, Secrets
 from expunge.errors import NotFoundError, UnavailableError
 from expunge.storage.bucket.prefixes import format_key_fingerprint
-from expunge.storage.bucket.s3_client import create_store, delete_keys, format_url, translate_errors
+from expunge.storage.bucket.s3_client import delete_keys, format_url, translate_errors, watch_store
 
 
 class BucketProbes:
@@ -22,7 +22,7 @@ class BucketProbes:
     def __init__(self, config: S3Config, secrets: Secrets, timeout_seconds: float) -> None:
         self.url = format_url(config)
         self._fingerprint = format_key_fingerprint(secrets)
-        self._store = create_store(config, "", timeout_seconds, retry_timeout_seconds=0)
+        self._get_store = watch_store(config, "", timeout_seconds, retry_timeout_seconds=0)
 
     @contextlib.asynccontextmanager
     async def create_probe(self) -> AsyncIterator[str]:
@@ -33,7 +33,7 @@ class BucketProbes:
             yield name
         finally:
             with contextlib.suppress(UnavailableError):
-                await delete_keys(self._store, [key])
+                await delete_keys(self._get_store(), [key])
 
     async def has_probe(self, name: str) -> bool:
         return await self._has_object(f"{self._fingerprint}-probes/{name}")
@@ -48,12 +48,12 @@ class BucketProbes:
 
     async def _write_object(self, key: str) -> None:
         with translate_errors():
-            await obstore.put_async(self._store, key, b"")
+            await obstore.put_async(self._get_store(), key, b"")
 
     async def _has_object(self, key: str) -> bool:
         try:
             with translate_errors():
-                await obstore.get_async(self._store, key)
+                await obstore.get_async(self._get_store(), key)
         except NotFoundError:
             return False
         return True

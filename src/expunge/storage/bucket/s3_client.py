@@ -7,10 +7,8 @@ import asyncio
 import contextlib
 import os
 import re
-import ssl
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from datetime import timedelta
-from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 import msgspec
@@ -19,7 +17,8 @@ from obstore.exceptions import BaseError
 from obstore.store import S3Store
 
 from expunge.config import S3Config
-from expunge.errors import InvalidInputError, NotFoundError, UnavailableError
+from expunge.errors import NotFoundError, UnavailableError
+from expunge.storage.bucket.credentials import watch_bucket_files
 
 if TYPE_CHECKING:
     from obstore.store import ClientConfig
@@ -62,8 +61,11 @@ def create_store(
         "timeout": timedelta(seconds=timeout_seconds),
         "connect_timeout": timedelta(seconds=_CONNECT_TIMEOUT_SECONDS),
     }
-    if ca_file := options.pop("ca_file", None):
-        client_options["root_certificate"] = _read_authorities(ca_file)
+    files = watch_bucket_files(config).get_value()
+    options = {name: value for name, value in options.items() if name not in ("ca_file", "credentials_file")}
+    options.update(files.key_options)
+    if files.authorities:
+        client_options["root_certificate"] = files.authorities
     with _hide_client_variables():
         return S3Store(
             **options,
@@ -82,16 +84,20 @@ def create_store(
         )
 
 
+def watch_store(
+    config: S3Config,
+    prefix_name: str,
+    timeout_seconds: float = REQUEST_TIMEOUT_SECONDS,
+    retry_timeout_seconds: float = RETRY_TIMEOUT_SECONDS,
+) -> Callable[[], S3Store]:
+    """Return a function that returns a client with the current content of `credentials_file` and `ca_file`."""
+    return watch_bucket_files(config).derive_value(
+        lambda _: create_store(config, prefix_name, timeout_seconds, retry_timeout_seconds)
+    )
+
+
 def format_url(config: S3Config) -> str:
     return f"{config.endpoint}/{config.bucket}/{config.prefix}"
-
-
-def _read_authorities(ca_file: str) -> bytes:
-    try:
-        ssl.create_default_context(cafile=ca_file)  # obstore ignores a file without a certificate.
-        return Path(ca_file).read_bytes()
-    except OSError as error:
-        raise InvalidInputError(f"the bucket's {ca_file=} is not a readable PEM certificate: {error}") from error
 
 
 async def delete_keys(store: S3Store, keys: Sequence[str], is_verified: bool = False) -> None:

@@ -20,6 +20,7 @@ from expunge.config import NodeConfig, ProcessSettings, Secrets, TlsConfig
 from expunge.errors import UnavailableError
 from expunge.storage.quorum_view import open_quorum_view
 from expunge.transport.certificates import CertificateAuthority, Credentials
+from expunge.transport.secrets_file import watch_accepted_tokens, watch_secrets
 from expunge.transport.tls import create_verifying_context, load_identity
 from expunge.transport.watched_files import WatchedFiles
 
@@ -86,7 +87,7 @@ class EtcdConnection:
     def __init__(
         self,
         list_urls: Callable[[], Sequence[str]],
-        credentials: Credentials | WatchedFiles[Credentials] | None,
+        credentials: Credentials | Callable[[], Credentials] | None,
         probe_key: bytes = b"\0",
     ) -> None:
         """`list_urls` returns the current members, in the order of preference."""
@@ -192,9 +193,7 @@ class EtcdConnection:
 
     def _get_member(self, url: str) -> EtcdMember:
         """A replaced channel closes when its last call has ended and it is collected."""
-        credentials = (
-            self._credentials.get_value() if isinstance(self._credentials, WatchedFiles) else self._credentials
-        )
+        credentials = self._credentials() if callable(self._credentials) else self._credentials
         if url not in self._members or self._members[url].credentials != credentials:
             self._members[url] = EtcdMember(url, credentials)
         return self._members[url]
@@ -229,10 +228,20 @@ def get_managed_url(node: NodeConfig, service: Literal["etcd", "etcd_peer"] = "e
 
 def issue_managed_credentials(node: NodeConfig, secrets: Secrets) -> Credentials:
     """Return credentials for managed members, which accept only holders of the cluster's `internal_token`."""
-    tokens = secrets.list_accepted_values("internal_token")
+    return _issue_credentials(node, *secrets.list_accepted_values("internal_token"))
+
+
+def _issue_credentials(node: NodeConfig, *tokens: str) -> Credentials:
     credentials = [CertificateAuthority(token).issue_credentials(node.name, [node.host]) for token in tokens]
     # The current token signs the certificate. During a rotation, a peer's may be signed by the other token.
     return credentials[0]._replace(ca_certificate=b"".join(item.ca_certificate for item in credentials))
+
+
+def watch_managed_credentials(settings: ProcessSettings) -> Callable[[], Credentials]:
+    """A change of another token keeps the credentials, and so the channels."""
+    list_tokens = watch_accepted_tokens(watch_secrets(settings))
+    issue_credentials = functools.lru_cache(maxsize=1)(functools.partial(_issue_credentials, settings.node))
+    return lambda: issue_credentials(*list_tokens())
 
 
 def watch_credentials(tls: TlsConfig) -> WatchedFiles[Credentials]:
@@ -260,12 +269,12 @@ def connect_to_etcd(settings: ProcessSettings) -> EtcdConnection:
     if cluster.etcd_endpoints:
         urls = order_urls(cluster.etcd_endpoints)
         return EtcdConnection(
-            lambda: urls, watch_credentials(cluster.etcd_tls) if cluster.etcd_tls else None, probe_key
+            lambda: urls, watch_credentials(cluster.etcd_tls).get_value if cluster.etcd_tls else None, probe_key
         )
 
     @functools.lru_cache(maxsize=1)
     def list_managed_urls(members: tuple[NodeConfig, ...]) -> list[str]:
         return order_urls([get_managed_url(member) for member in members])
 
-    view, credentials = open_quorum_view(settings), issue_managed_credentials(node, settings.secrets)
+    view, credentials = open_quorum_view(settings), watch_managed_credentials(settings)
     return EtcdConnection(lambda: list_managed_urls(view.get_quorum().members), credentials, probe_key)
