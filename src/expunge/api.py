@@ -1,5 +1,6 @@
 """The JSON bodies and limits of the public HTTP interface, shared by the servers and the SDK."""
 
+import re
 from datetime import UTC, date, datetime
 from typing import Annotated, Any, Literal
 
@@ -7,6 +8,7 @@ from msgspec import Meta, Struct
 
 from expunge.catalog import DEFAULT_ENSEMBLE_NAME
 from expunge.config import Share, TrainingSpecification
+from expunge.errors import InvalidInputError
 from expunge.formats import ErasureState, ErasureStatus
 
 MAX_TEXT_BYTES = 64 * 1024
@@ -16,6 +18,7 @@ MAX_REVISION = 2**62 - 1
 MAX_PREDICT_INPUTS = 1024
 MAX_INGEST_RECORDS = 10_000
 MAX_ERASURE_IDS = 100_000
+MAX_REFERENCE_BYTES = 256
 MAX_JSON_BODY_BYTES = 128 * 1024**2
 MAX_ARROW_BODY_BYTES = 256 * 1024**2
 ARROW_CONTENT_TYPE = "application/vnd.apache.arrow.stream"
@@ -111,6 +114,21 @@ class ErasureBody(Struct, frozen=True, forbid_unknown_fields=True):
     verbatim_ids: bool | None = None
     # When the user asked, by the caller's records. Reports show it; it does not move the deadline.
     requested_at: Annotated[datetime, Meta(tz=True)] | None = None
+    # The caller's label, such as a ticket number. It is kept for ever, so it must not hold a user id.
+    reference: str | None = None
+
+
+def normalize_reference(reference: object) -> str | None:
+    """Return None for an empty `reference`. Raises InvalidInputError, which does not quote it."""
+    if reference is None or reference == "":
+        return None
+    if not isinstance(reference, str):
+        raise InvalidInputError(f"reference must be a string, not {type(reference).__name__}")
+    if len(reference.encode(errors="replace")) > MAX_REFERENCE_BYTES:
+        raise InvalidInputError(f"reference must have at most {MAX_REFERENCE_BYTES} bytes in UTF-8")
+    if re.search(r"[\x00-\x1f\x7f-\x9f\ud800-\udfff]", reference):
+        raise InvalidInputError("reference must be one line of valid Unicode, without control characters")
+    return reference
 
 
 class ErasureInfo(Struct, frozen=True):
@@ -125,6 +143,9 @@ class ErasureInfo(Struct, frozen=True):
     matched_records: int | None
     unmatched_count: int | None
     requested_at: datetime | None = None
+    # The name of the token of the first request. None for an erasure from a release before 0.8.0.
+    requested_by: str | None = None
+    reference: str | None = None
 
 
 class ErasureItemResults(Struct, frozen=True):
@@ -467,4 +488,6 @@ def create_erasure_info(status: ErasureStatus) -> ErasureInfo:
         matched_records=status.matched_records if has_counts else None,
         unmatched_count=status.unmatched_count if has_counts else None,
         requested_at=convert_time(status.requested_at),
+        requested_by=status.requested_by,
+        reference=status.reference,
     )

@@ -58,6 +58,21 @@ def test_page_of_format_version_2_still_verifies():
     assert verify_receipt(page, PUBLIC_KEY) == create_receipt_without_match().receipt
 
 
+def create_receipt_with_reference():
+    receipt = create_receipt().receipt
+    erasures = [replace(receipt.erasures[0], requested_by="portal", reference="</script><b>\u202e&amp;")]
+    return SIGNER.sign_receipt(replace(receipt, format_version=select_format_version(erasures), erasures=erasures))
+
+
+def test_page_of_format_version_6_shows_its_reference_as_text():
+    page = (Path(__file__).parent / "receipt_format_6.html").read_text()
+    assert verify_receipt(page.encode(), PUBLIC_KEY) == create_receipt_with_reference().receipt
+    assert "<td>&lt;/script&gt;&lt;b&gt;\ufffd&amp;amp;</td>" in page
+    assert "<b>" not in page
+    with pytest.raises(InvalidReceiptError, match="signature"):
+        verify_receipt(page.replace("portal", "other").encode(), PUBLIC_KEY)
+
+
 def create_receipt_with_lost_counts():
     receipt = create_receipt().receipt
     shards = [ShardReceipt(3, None, None, "default")]

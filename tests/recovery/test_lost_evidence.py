@@ -47,15 +47,18 @@ def test_purged_erasure_keeps_its_times_without_an_archive():
     assert reported.purged_at is not None and restore_status_without_metadata(driver, erasure_id) == reported
 
 
-def test_unpurged_erasure_keeps_requested_at():
+def test_unpurged_erasure_keeps_what_its_caller_stated():
     driver = ControlDriver()
     leader, (request,) = ScriptedDriver(), SUBMISSION.erasures
-    submission = replace(SUBMISSION, erasures=[replace(request, requested_at=1.0)])
+    submission = replace(
+        SUBMISSION, erasures=[replace(request, requested_at=1.0, requested_by="portal", reference="T-1")]
+    )
     leader.send_event(events.RequestReceived(submission, "gateway"))
     leader.send_event(events.FinishedErasuresRead(leader.take_commands(events.ReadFinishedErasures)[0].lookup_id, {}))
     driver.copies_records = False
     driver.run_iteration(entry=leader.take_commands(events.AppendEntry)[0].entry)
-    assert restore_status_without_metadata(driver, request.id).requested_at == 1.0
+    status = restore_status_without_metadata(driver, request.id)
+    assert (status.requested_at, status.requested_by, status.reference) == (1.0, "portal", "T-1")
 
 
 def test_new_leader_copies_and_reports_the_time_that_its_predecessor_has_committed():

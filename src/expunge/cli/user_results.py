@@ -17,7 +17,7 @@ from expunge.privacy.bodies import UserMatches
 MAX_LISTED_IDS = 20
 
 
-class UserResult(Struct, frozen=True):
+class UserResult(Struct, frozen=True, omit_defaults=True):
     user_id: str
     result: Literal["would_erase", "erased", "already_erased", "no_match"]
     # None if a recovery has lost the counts of the erasure.
@@ -25,6 +25,9 @@ class UserResult(Struct, frozen=True):
     erasure_id: str | None
     file: str
     line: int
+    # Those of the erasure, which a repeated request does not change.
+    requested_by: str | None = None
+    reference: str | None = None
 
 
 def list_results(chunk: UserChunk, matches: UserMatches, erasure: ErasureInfo | None) -> list[UserResult]:
@@ -38,6 +41,8 @@ def list_results(chunk: UserChunk, matches: UserMatches, erasure: ErasureInfo | 
             erasure.id if erasure else None,
             source.file_name,
             source.line_number,
+            erasure.requested_by if erasure else None,
+            erasure.reference if erasure else None,
         )
         for user_id, source, count, is_erased in zip(
             chunk.user_ids, chunk.sources, matches.matched_records, matches.is_already_erased, strict=True
@@ -55,7 +60,16 @@ def remove_repeated_users(results: Iterable[UserResult], canonical_ids: Mapping[
 
 def list_uncounted_results(chunk: UserChunk, erasure: ErasureInfo) -> list[UserResult]:
     return [
-        UserResult(user_id, "erased", None, erasure.id, source.file_name, source.line_number)
+        UserResult(
+            user_id,
+            "erased",
+            None,
+            erasure.id,
+            source.file_name,
+            source.line_number,
+            erasure.requested_by,
+            erasure.reference,
+        )
         for user_id, source in zip(chunk.user_ids, chunk.sources, strict=True)
     ]
 

@@ -140,6 +140,8 @@ class ErasureView:
     matched_records: int | None
     unmatched_count: int | None
     requested_at: datetime | None
+    requested_by: str | None
+    reference: str | None
 
     def _set_info(self, info: ErasureInfo) -> None:
         vars(self).update(msgspec.structs.asdict(info), info=info)
@@ -285,10 +287,13 @@ class AsyncClient:
         *,
         wait: ErasureState = "acknowledged",
         requested_at: datetime | None = None,
+        reference: str | None = None,
         verbatim_ids: bool = False,
     ) -> AsyncErasure:
         """Erase `user_ids` and `records` (dicts with user_id and record_id), and return once the state is `wait`."""
-        return await self._erase_encoded(encode_erasure_body(user_ids, records, verbatim_ids, requested_at), wait)
+        return await self._erase_encoded(
+            encode_erasure_body(user_ids, records, verbatim_ids, requested_at, reference), wait
+        )
 
     async def erase_items(
         self,
@@ -297,10 +302,13 @@ class AsyncClient:
         *,
         wait: ErasureState = "acknowledged",
         requested_at: datetime | None = None,
+        reference: str | None = None,
         verbatim_ids: bool = False,
     ) -> ErasedItems[AsyncErasure]:
         """Like `erase`, but an invalid item raises nothing: the valid ones are erased, and each gets a result."""
-        return await self._erase_encoded_items(ErasureItemBody(user_ids, records, verbatim_ids, requested_at), wait)
+        return await self._erase_encoded_items(
+            ErasureItemBody(user_ids, records, verbatim_ids, requested_at, reference), wait
+        )
 
     async def _erase_encoded_items(self, body: ErasureItemBody, wait: ErasureState) -> ErasedItems[AsyncErasure]:
         reply, base_url = await self._submit_erasure(body.data, wait, PER_ITEM_QUERY)

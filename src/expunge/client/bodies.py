@@ -9,7 +9,7 @@ from uuid import UUID
 
 import msgspec
 
-from expunge.api import MAX_ERASURE_IDS, MAX_INGEST_RECORDS, ItemResult
+from expunge.api import MAX_ERASURE_IDS, MAX_INGEST_RECORDS, ItemResult, normalize_reference
 from expunge.errors import InvalidInputError
 
 INGEST_CHUNK_BYTES = 8 * 1024**2
@@ -161,28 +161,41 @@ def convert_record_key(record: Record, index: int) -> dict[str, str]:
 
 
 def encode_erasure_body(
-    user_ids: Iterable[Id], records: Iterable[Record], verbatim_ids: bool = False, requested_at: datetime | None = None
+    user_ids: Iterable[Id],
+    records: Iterable[Record],
+    verbatim_ids: bool = False,
+    requested_at: datetime | None = None,
+    reference: str | None = None,
 ) -> bytes:
     ids = convert_user_ids(user_ids)
     check_collection(records, "records")
     keys = [convert_record_key(record, index) for index, record in enumerate(records)]
-    return _encode_erasure_lists(ids, keys, verbatim_ids, requested_at)
+    return _encode_erasure_lists(ids, keys, verbatim_ids, requested_at, reference)
 
 
 class ErasureItemBody:
     """The body of an erasure with `per_item=true`, and the encoders of its two lists."""
 
     def __init__(
-        self, user_ids: Iterable[object], records: Iterable[object], verbatim_ids: bool, requested_at: datetime | None
+        self,
+        user_ids: Iterable[object],
+        records: Iterable[object],
+        verbatim_ids: bool,
+        requested_at: datetime | None,
+        reference: str | None,
     ) -> None:
         self.users = ItemEncoder(lambda item, index: encode_json(convert_id(item, f"user_ids[{index}]"), "user_ids"))
         self.records = ItemEncoder(lambda item, index: encode_json(convert_record_key(item, index), "records"))
         ids, keys = self.users.encode_items(user_ids, "user_ids"), self.records.encode_items(records, "records")
-        self.data = _encode_erasure_lists(ids, keys, verbatim_ids, requested_at)
+        self.data = _encode_erasure_lists(ids, keys, verbatim_ids, requested_at, reference)
 
 
 def _encode_erasure_lists(
-    ids: Sequence[object], keys: Sequence[object], verbatim_ids: bool, requested_at: datetime | None
+    ids: Sequence[object],
+    keys: Sequence[object],
+    verbatim_ids: bool,
+    requested_at: datetime | None,
+    reference: str | None,
 ) -> bytes:
     id_count = len(ids) + len(keys)
     if not 1 <= id_count <= MAX_ERASURE_IDS:
@@ -190,6 +203,8 @@ def _encode_erasure_lists(
     fields: dict[str, object] = {"user_ids": ids, "records": keys}
     if requested_at is not None:
         fields["requested_at"] = requested_at
+    if reference := normalize_reference(reference):
+        fields["reference"] = reference
     return encode_id_body(fields, "user_ids or records", verbatim_ids)
 
 

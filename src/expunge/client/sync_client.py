@@ -202,11 +202,13 @@ class Client:
         *,
         wait: ErasureState = "acknowledged",
         requested_at: datetime | None = None,
+        reference: str | None = None,
         verbatim_ids: bool = False,
     ) -> Erasure:
         """Erase `user_ids` and `records` (dicts with user_id and record_id), and return once the state is `wait`."""
         return Erasure(
-            self, self._erase_encoded(encode_erasure_body(user_ids, records, verbatim_ids, requested_at), wait)
+            self,
+            self._erase_encoded(encode_erasure_body(user_ids, records, verbatim_ids, requested_at, reference), wait),
         )
 
     def erase_items(
@@ -216,10 +218,13 @@ class Client:
         *,
         wait: ErasureState = "acknowledged",
         requested_at: datetime | None = None,
+        reference: str | None = None,
         verbatim_ids: bool = False,
     ) -> ErasedItems[Erasure]:
         """Like `erase`, but an invalid item raises nothing: the valid ones are erased, and each gets a result."""
-        items = self._erase_encoded_items(ErasureItemBody(user_ids, records, verbatim_ids, requested_at), wait)
+        items = self._erase_encoded_items(
+            ErasureItemBody(user_ids, records, verbatim_ids, requested_at, reference), wait
+        )
         return ErasedItems(Erasure(self, items.erasure) if items.erasure else None, items.user_ids, items.records)
 
     def get_erasure(self, erasure_id: str, *, wait: ErasureState | None = None) -> Erasure:

@@ -10,8 +10,8 @@ from expunge.formats import ErasureState
 
 # Version 2 has another page for an erasure that matched no record. Version 3 adds the ensemble of each shard.
 # Version 4 says that the counts of a retrained erasure are "unknown", where the others say "not yet known".
-# Version 5 adds the pretrained bases.
-RECEIPT_FORMAT_VERSIONS = (1, 2, 3, 4, 5)
+# Version 5 adds the pretrained bases. Version 6 adds the caller and the reference of each erasure.
+RECEIPT_FORMAT_VERSIONS = (1, 2, 3, 4, 5, 6)
 # In one request for the receipts of a list of users. The reply has about 1.4 kB for each.
 MAX_RECEIPT_USERS = 20_000
 
@@ -51,7 +51,7 @@ class ShardReceipt(StrictBody, frozen=True, omit_defaults=True):
     ensemble: str | None = None
 
 
-class ErasureReceipt(StrictBody, frozen=True):
+class ErasureReceipt(StrictBody, frozen=True, omit_defaults=True):
     id: str
     scope: ErasureScope
     state: ErasureState
@@ -65,6 +65,8 @@ class ErasureReceipt(StrictBody, frozen=True):
     matched_records: int | None
     unmatched_count: int | None
     shards: list[ShardReceipt]
+    requested_by: str | None = None
+    reference: str | None = None
 
     def has_lost_counts(self) -> bool:
         return self.retrained_at is not None and self.matched_records is None
@@ -193,6 +195,24 @@ class RequestTimes(Struct, frozen=True):
     purged_at: datetime | None
 
 
+class CallerSummary(Struct, frozen=True):
+    # None for the erasures from releases before 0.8.0.
+    requested_by: str | None
+    erasure_count: int
+    # Without repeats, as in the report.
+    id_count: int
+
+
+class ErasureReference(Struct, frozen=True):
+    """An erasure whose caller gave a reference."""
+
+    id: str
+    requested_by: str | None
+    reference: str
+    received_at: datetime
+    purged_at: datetime | None
+
+
 class NoMatch(Struct, frozen=True):
     id: str
     received_at: datetime
@@ -232,3 +252,5 @@ class ErasureReport(Struct, frozen=True):
     uncounted_erasure_count: int = 0
     # The ids that an earlier erasure had named. Neither `id_count` nor `no_matches` counts them.
     repeated_id_count: int = 0
+    callers: tuple[CallerSummary, ...] = ()
+    references: tuple[ErasureReference, ...] = ()

@@ -57,6 +57,8 @@ class Section(NamedTuple):
 
 def select_format_version(erasures: Sequence[ErasureReceipt], bases: Sequence[BaseReceipt] = ()) -> int:
     """Return the lowest version that describes `erasures` correctly, so that older releases can verify the receipt."""
+    if any(erasure.requested_by or erasure.reference for erasure in erasures):
+        return 6
     if bases:
         return 5
     if any(erasure.has_lost_counts() for erasure in erasures):
@@ -74,9 +76,14 @@ def _format_count(count: int | None, unknown_text: str) -> str:
     return unknown_text if count is None else f"{count:,}"
 
 
+def replace_invisible_characters(text: str) -> str:
+    """Return `text` without the characters that could reorder or hide the text around it."""
+    return _INVISIBLE_CHARACTER.sub("\ufffd", text)
+
+
 def _list_user_rows(user_id: str) -> list[tuple[str, str]]:
     """Show an id so that it cannot reorder or imitate other text, and so that look-alike ids differ."""
-    rows = [("User id", _INVISIBLE_CHARACTER.sub("\ufffd", user_id))]
+    rows = [("User id", replace_invisible_characters(user_id))]
     if _UNUSUAL_CHARACTER.search(user_id):
         rows.append(("User id, escaped", '"' + user_id.encode("unicode_escape").decode() + '"'))
     return rows
@@ -91,6 +98,8 @@ def _create_erasure_section(erasure: ErasureReceipt, format_version: int) -> Sec
     }
     rows = [
         ("Covers", scopes[erasure.scope]),
+        *([("Requested by", erasure.requested_by)] if erasure.requested_by else []),
+        *([("Caller's reference", replace_invisible_characters(erasure.reference))] if erasure.reference else []),
         ("Received", format_time(erasure.received_at)),
         ("Acknowledged", format_time(erasure.acknowledged_at)),
         ("Retrained", format_time(erasure.retrained_at)),
@@ -130,7 +139,7 @@ def list_sections(receipt: Receipt) -> list[Section]:
         sections.append(Section(f"Check of version {check.version}", summary, []))
     sections += [_create_erasure_section(erasure, receipt.format_version) for erasure in receipt.erasures]
     for base in receipt.bases:
-        rows = [("Name", _INVISIBLE_CHARACTER.sub("\ufffd", base.name)), ("SHA-256", base.sha256)]
+        rows = [("Name", replace_invisible_characters(base.name)), ("SHA-256", base.sha256)]
         sections.append(Section(f"Pretrained base of ensemble {base.ensemble}", _BASE_SUMMARY, rows))
     return sections
 

@@ -65,7 +65,7 @@ class ErasureOutcome:
         if self._names and details.status.retrained_at is not None and not details.status.has_partial_counts:
             # Outside the default ensemble, no shard reports on a tombstone that matched nothing.
             self.match_counts = np.maximum(self.match_counts, 0)
-        # A receipt signs only what the cluster knows, so it omits the caller's `requested_at`.
+        # A signature would lend weight to a time that the cluster cannot check, so this omits `requested_at`.
         info = asdict(create_erasure_info(details.status))
         fields = {name: value for name, value in info.items() if name in ErasureReceipt.__struct_fields__}
         self._whole = ErasureReceipt(**fields, scope="request", id_count=details.status.id_count, shards=[])

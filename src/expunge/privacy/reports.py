@@ -1,12 +1,22 @@
 """The report on the erasures of a period."""
 
 import statistics
+from collections import Counter
 from collections.abc import Mapping, Sequence
 from datetime import UTC, datetime
 
 from expunge.api import ClusterStatus, ShardStatus, convert_time
 from expunge.formats import ErasureStatus
-from expunge.privacy.bodies import DeadlineMiss, ErasureReport, NoMatch, RequestTimes, ShardAudit, StageDurations
+from expunge.privacy.bodies import (
+    CallerSummary,
+    DeadlineMiss,
+    ErasureReference,
+    ErasureReport,
+    NoMatch,
+    RequestTimes,
+    ShardAudit,
+    StageDurations,
+)
 
 
 def create_report(
@@ -24,7 +34,9 @@ def create_report(
     `repeated_counts` has, by erasure id, the number of its ids that an earlier erasure named. Those match no record.
     """
     statuses = sorted(statuses, key=lambda status: status.received_at)
-    misses, no_matches, request_times = [], [], []
+    misses, no_matches, request_times, references = [], [], [], []
+    # By `requested_by`.
+    erasure_counts, id_counts = Counter[str | None](), Counter[str | None]()
     repeated_id_count = 0
     for status in statuses:
         repeated_count = repeated_counts.get(status.id, 0) if repeated_counts else 0
@@ -38,6 +50,13 @@ def create_report(
         if requested_at := convert_time(status.requested_at):
             purged_at = convert_time(status.purged_at)
             request_times.append(RequestTimes(status.id, requested_at, received_at, acknowledged_at, purged_at))
+        erasure_counts[status.requested_by] += 1
+        id_counts[status.requested_by] += status.id_count - repeated_count
+        if status.reference is not None:
+            purged_at = convert_time(status.purged_at)
+            references.append(
+                ErasureReference(status.id, status.requested_by, status.reference, received_at, purged_at)
+            )
         if (unmatched_count := status.unmatched_count - repeated_count) > 0 and not status.has_partial_counts:
             no_matches.append(NoMatch(status.id, received_at, status.id_count - repeated_count, unmatched_count))
     return ErasureReport(
@@ -65,6 +84,8 @@ def create_report(
         request_times=tuple(request_times),
         uncounted_erasure_count=sum(status.has_partial_counts for status in statuses),
         repeated_id_count=repeated_id_count,
+        callers=tuple(CallerSummary(name, count, id_counts[name]) for name, count in erasure_counts.most_common()),
+        references=tuple(references),
     )
 
 

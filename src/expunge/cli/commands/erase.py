@@ -1,6 +1,7 @@
 """`expunge erase`."""
 
 import contextlib
+import functools
 import sys
 from collections.abc import Sequence
 from datetime import datetime
@@ -9,7 +10,7 @@ from typing import Annotated, Literal
 
 from cyclopts import Parameter
 
-from expunge.api import ErasureInfo
+from expunge.api import ErasureInfo, normalize_reference
 from expunge.cli.confirmation import confirm_on_terminal
 from expunge.cli.connection import (
     DEFAULT_CONNECTION,
@@ -54,19 +55,22 @@ NO_MATCH_EXIT_STATUS = 3
 
 
 def submit_erasures(
-    client: Client, chunks: Sequence[UserChunk], record_ids: Sequence[str], requested_at: datetime | None = None
+    client: Client,
+    chunks: Sequence[UserChunk],
+    record_ids: Sequence[str],
+    requested_at: datetime | None = None,
+    reference: str | None = None,
 ) -> list[Erasure]:
     """Make every chunk durable before any is awaited, so that their deadlines run together and retraining is shared."""
+    erase = functools.partial(client.erase, wait="queued", requested_at=requested_at, reference=reference)
     if record_ids:
         records = [{"user_id": chunks[0].user_ids[0], "record_id": record_id} for record_id in record_ids]
-        return [
-            client.erase(records=records, wait="queued", requested_at=requested_at, verbatim_ids=chunks[0].verbatim_ids)
-        ]
+        return [erase(records=records, verbatim_ids=chunks[0].verbatim_ids)]
     erasures: list[Erasure] = []
     for chunk in chunks:
         with chunk.locate_errors(f"{len(erasures)} earlier part(s) of the list are being erased" if erasures else ""):
             # `normalize_chunks` has checked the spellings, and `run_erase` searches for stored ones without a timeout.
-            erasures.append(client.erase(chunk.user_ids, wait="queued", requested_at=requested_at, verbatim_ids=True))
+            erasures.append(erase(chunk.user_ids, verbatim_ids=True))
     return erasures
 
 
@@ -100,6 +104,8 @@ def merge_erasures(erasures: Sequence[ErasureInfo]) -> dict[str, object]:
         "state": min((erasure.state for erasure in erasures), key=ERASURE_STATES.index),
         "received_at": min(erasure.received_at for erasure in erasures),
         "requested_at": erasures[0].requested_at,
+        "requested_by": erasures[0].requested_by,
+        "reference": erasures[0].reference,
     }
     for name in ("acknowledged_at", "retrained_at", "purged_at", "first_clean_version"):
         values = [getattr(erasure, name) for erasure in erasures]
@@ -170,6 +176,7 @@ def run_erase(
     results: Path | None = None,
     wait: Literal["acknowledged", "retrained", "purged"] = "retrained",
     requested_at: str | None = None,
+    reference: str | None = None,
     yes: bool = False,
     file_options: UserFileOptions = DEFAULT_USER_FILE_OPTIONS,
     connection: ConnectionOptions = DEFAULT_CONNECTION,
@@ -195,12 +202,15 @@ def run_erase(
         Return when the erasure has reached this state.
     requested_at
         When the users asked, such as 2026-03-31T18:00+02:00, for `expunge report`. UTC unless it has an offset.
+    reference
+        Your label for receipts and reports, such as a ticket number. It is kept for ever, so it must hold no user id.
     yes
         Do not ask before erasing several users or a file. It does not replace --count.
     json
         Print the result as JSON.
     """
     request_time = parse_time(requested_at, "--requested-at", is_end=False)
+    reference = normalize_reference(reference)
     users = read_user_list(user_ids, file, file_options)
     chunks, id_count = users.chunks, users.id_count
     if record_id and (id_count > 1 or dry_run or results):
@@ -232,7 +242,7 @@ def run_erase(
             if wait == "acknowledged":  # Only the retrain counts the records.
                 has_match = has_known_user(client, chunks)
             print(f"Erasing {action} from {target}.", file=sys.stderr)
-            erasures = submit_erasures(client, chunks, record_id, request_time)
+            erasures = submit_erasures(client, chunks, record_id, request_time, reference)
             wait_for_erasures(erasures, wait)
             infos = [erasure.info for erasure in erasures]
             if wait != "acknowledged" and record_id:

@@ -8,6 +8,7 @@ from expunge.cli.connection import DEFAULT_CONNECTION, ConnectionOptions, open_c
 from expunge.cli.output import format_table, print_result
 from expunge.cli.times import parse_time
 from expunge.privacy.bodies import ErasureReport, RequestTimes
+from expunge.privacy.receipt_page import replace_invisible_characters
 
 MAX_AUDIT_TABLE_ROWS = 32
 MAX_REQUEST_TABLE_ROWS = 100
@@ -85,6 +86,32 @@ def format_request_times(report: ErasureReport) -> str:
     return f"{title}\n{format_table([header, *rows])}" if rows else ""
 
 
+def format_callers(report: ErasureReport) -> str:
+    rows = [
+        (item.requested_by or "(not recorded)", f"{item.erasure_count:,}", f"{item.id_count:,}")
+        for item in report.callers
+    ]
+    return format_table([("REQUESTED BY", "ERASURES", "IDS"), *rows]) if rows else ""
+
+
+def format_references(report: ErasureReport) -> str:
+    title = f"Erasures with the caller's reference: {len(report.references):,}"
+    if len(report.references) > MAX_REQUEST_TABLE_ROWS:
+        title += f". These are the last {MAX_REQUEST_TABLE_ROWS}, and --json lists all"
+    rows = [
+        (
+            item.id,
+            format_time(item.received_at),
+            format_time(item.purged_at),
+            item.requested_by,
+            replace_invisible_characters(item.reference),
+        )
+        for item in report.references[-MAX_REQUEST_TABLE_ROWS:]
+    ]
+    header = ("ERASURE", "RECEIVED", "PURGED", "REQUESTED BY", "REFERENCE")
+    return f"{title}\n{format_table([header, *rows])}" if rows else ""
+
+
 def format_no_matches(report: ErasureReport) -> str:
     title = f"Ids that matched no record: {sum(item.unmatched_count for item in report.no_matches):,}"
     rows = [
@@ -119,7 +146,7 @@ def run_report(
     connection: ConnectionOptions = DEFAULT_CONNECTION,
     json: bool = False,
 ) -> None:
-    """Report on the erasures of a period: count, times, deadline misses, ids without a match, and audits.
+    """Report on the erasures of a period: count, times, callers, deadline misses, ids without a match, and audits.
 
     Parameters
     ----------
@@ -135,8 +162,10 @@ def run_report(
         report = client.get_erasure_report(*period)
     sections = [
         format_summary(report),
+        format_callers(report),
         format_misses(report),
         format_request_times(report),
+        format_references(report),
         format_no_matches(report),
         format_audits(report),
     ]

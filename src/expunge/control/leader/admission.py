@@ -123,6 +123,8 @@ class ErasureAdmission:
                 erasure.shard_indexes,
                 deadline_seconds,
                 erasure.requested_at,
+                erasure.requested_by,
+                erasure.reference,
             )
             for erasure in request.erasures
         ]

@@ -335,6 +335,8 @@ def create_erasure_record(erasure: LedgerErasure, sequence: int) -> ErasureRecor
         erasure.received_at,
         deadline_seconds=erasure.deadline_seconds,
         requested_at=erasure.requested_at,
+        requested_by=erasure.requested_by,
+        reference=erasure.reference,
     )
     return ErasureRecord(status, encode_shard_indexes(decode_shard_indexes(erasure.shard_indexes)))
 

@@ -9,7 +9,7 @@ import numpy as np
 import pyarrow as pa
 from blake3 import blake3
 
-from expunge.api import MAX_ERASURE_IDS, ErasureBody
+from expunge.api import MAX_ERASURE_IDS, ErasureBody, normalize_reference
 from expunge.catalog import DEFAULT_ENSEMBLE_ID, EnsembleDefinition
 from expunge.config import EnsembleConfig, IdType
 from expunge.data.records.id_columns import MIN_VECTORIZED_ROW_COUNT, find_rounded_ids, normalize_id_column
@@ -35,6 +35,8 @@ class ErasureTargets:
     received_time: float
     requested_at: float | None = None
     is_verbatim: bool = False
+    requested_by: str | None = None
+    reference: str | None = None
 
     def list_searched_ids(self) -> list[str]:
         """Return the whole users, whose damaged spellings must have no records."""
@@ -46,7 +48,9 @@ def check_id_count(id_count: int) -> None:
         raise InvalidInputError(f"user_ids and records must hold 1 to {MAX_ERASURE_IDS} items in all, not {id_count}")
 
 
-def normalize_targets(body: ErasureBody, ensemble: EnsembleConfig, received_time: float) -> ErasureTargets:
+def normalize_targets(
+    body: ErasureBody, ensemble: EnsembleConfig, received_time: float, requested_by: str | None = None
+) -> ErasureTargets:
     whole_users, keys, is_verbatim = body.user_ids or (), body.records or (), bool(body.verbatim_ids)
     check_id_count(len(whole_users) + len(keys))
     user_ids = normalize_user_ids(whole_users, ensemble, "user_ids[{}]", is_verbatim)
@@ -59,7 +63,8 @@ def normalize_targets(body: ErasureBody, ensemble: EnsembleConfig, received_time
     requested_at = None if body.requested_at is None else body.requested_at.timestamp()
     if requested_at is not None and not 0 <= requested_at <= time.time() + MAX_REQUEST_TIME_LEAD_SECONDS:
         raise InvalidInputError(f"requested_at must not be before 1970 or in the future: {body.requested_at}")
-    return ErasureTargets(user_ids, record_ids, received_time, requested_at, is_verbatim)
+    reference = normalize_reference(body.reference)
+    return ErasureTargets(user_ids, record_ids, received_time, requested_at, is_verbatim, requested_by, reference)
 
 
 def normalize_user_ids(
@@ -165,6 +170,8 @@ def create_requests(
                 shard_indexes[rows].tobytes(),
                 targets.requested_at,
                 {key: _encode_distinct(indexes[rows]) for key, indexes in routes.items()} if routes else None,
+                targets.requested_by,
+                targets.reference,
             )
         )
         start = end

@@ -178,11 +178,12 @@ class CoreRoutes:
         received_time = time.monotonic()
         body = await read_body(request, api.MAX_JSON_BODY_BYTES)
         ensemble, per_item = self._context.ensemble, _answers_per_item(request)
+        caller_name = get_caller(request).name
 
         def decode_targets() -> tuple[ErasureTargets | None, ErasureItems | None]:
             items = separate_erasure_items(body, ensemble) if per_item else None
             valid_body = items.valid_body if items else decode_body(body, api.ErasureBody)
-            return normalize_targets(valid_body, ensemble, received_time) if valid_body else None, items
+            return normalize_targets(valid_body, ensemble, received_time, caller_name) if valid_body else None, items
 
         targets, items = decode_targets() if len(body) < MIN_THREAD_BYTES else await asyncio.to_thread(decode_targets)
         if targets is None:
