@@ -166,6 +166,8 @@ before the split into subpackages.
 ## Operations
 
 - [Certificates are reloaded from their files](decisions/certificate-reload.md)
+- [Tokens and authorities are reloaded from their files](decisions/secret-reload.md)
+- [Named tokens, and the caller of an erasure](decisions/erasure-callers.md)
 - [One health verdict](decisions/health-verdict.md)
 - [What the on-call engineer sees, and what it costs the leader](decisions/monitoring.md)
 - [The supervisor](decisions/supervisor.md)

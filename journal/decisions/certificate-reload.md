@@ -14,4 +14,4 @@ server-name callback switches each connection to the last complete pair. gRPC ca
 
 The old alert fired 30 days before the end, and so always for a certificate of a day. The warning now starts at a quarter of the lifetime, since cert-manager renews at a third.
 
-Not done: tokens, the SDK's `ca_file`, and a worker's authorities still need a restart.
+Tokens, the SDK's `ca_file` and a worker's authorities [followed later](secret-reload.md).

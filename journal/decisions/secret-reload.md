@@ -1,0 +1,44 @@
+# Tokens and authorities are reloaded from their files
+
+[Certificates](certificate-reload.md) were reloaded, but one rotation of a token still took three rolling restarts: 27 restarts on nine nodes. The SDK's `ca_file`, a worker's
+authorities and a bucket's keys needed restarts too.
+
+## One mechanism
+
+Everything now goes through `WatchedFiles`, which looks at its files when a value is needed, at most once a second. What derives from a file (the table of token digests, the relay
+tokens, the receipt signer, etcd's credentials, an S3 client) is a function of that value, computed once for each content. About 25 call sites took `internal_token` as a value. They now
+call `create_internal_pool` or `create_internal_server`, and a test refuses any read of a token from the settings of the start.
+
+- A pool replaces a connection whose token is no longer current, and lets its calls finish. A server checks the connection's token at each frame. Without that, a leaked token would
+  outlive `retire` on any open connection.
+- A purely lazy check had a hole: an idle process would miss a valid content that an invalid one followed. So each process also looks once a second, and a supervisor passes its last
+  valid secrets to each process that it starts.
+- The predictor's cache of request heads skips authorization. It is cleared within 0.25 s of a change.
+- A worker's relay token came from the enrollment, so following a rotation would have needed a new enrollment, which a replaced cluster would also grant. The enrollment now carries a salt
+  that names the cluster, and the worker derives the relay token from its own current token. One process of a worker copies a node's authorities through the relay.
+- obstore has a callback for credentials, but none for authorities, and it would run Python on its own threads. A new client for each content covers both.
+
+## Managed etcd
+
+Its authority derives from `internal_token`. etcd reloads its certificate at each handshake, but reads `--trusted-ca-file` only at its start.
+
+| Option | Verdict |
+|---|---|
+| Derive the authority from `tombstone_key`, which never changes | No restart, but a leaked secrets file would give write access to the metadata for ever. Today a rotation ends that. |
+| A fixed root, with revoked intermediates in `--client-crl-file` | Whoever has the leaked file has the root's key too, and issues another intermediate. |
+| A random root for each member, which cross-signs the token's authority | Sound, but every client would need a chain from every member, through a new exchange. |
+| **The supervisors restart their members, one at a time** | Chosen. A restart of a member is an ordinary event, which the start rule already covers. |
+
+A member sets a claim, reads its peers' claims, and withdraws for a random time if it sees one. So two never stop at once, and no lock is kept in the store that is being restarted. It also
+needs a healthy majority without itself. A member whose tokens are two steps old restarts at once: its own node can no longer reach it, and if all were in that state, none would see a healthy peer.
+
+## Knowing when a step is done
+
+The health cannot say so: a kubelet updates a mounted Secret up to a minute late, and until the first node has it, all nodes agree. `expunge wait-secrets` therefore compares each node's
+fingerprint with the operator's file. A gateway asks the supervisors on request, so the leader's heartbeats carry only the error of an invalid file.
+
+## Limits
+
+- The authority of workers' predictors derives from `tombstone_key`, has no file, and cannot be rotated.
+- Static bucket keys in the TOML file are read once, like all of that file. `credentials_file` is the source that is reloaded.
+- A client's token file that is cut short, but not empty, cannot be told from another token.
