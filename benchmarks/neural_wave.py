@@ -54,6 +54,7 @@ TIMEOUT_SECONDS = 1800
 RESUMPTION_SECONDS = 10
 # Of the records, this share has no value for the second label.
 UNKNOWN_SHARE = 0.2
+COST_BLOCK_TEXT_COUNT = 256
 
 
 def read_records(directory: Path, seed: int) -> list[dict[str, Any]]:
@@ -72,6 +73,10 @@ def read_records(directory: Path, seed: int) -> list[dict[str, Any]]:
         }
         for index in generator.permutation(len(rows)).tolist()
     ]
+
+
+def split_texts(texts: list[str], size: int) -> list[list[str]]:
+    return [texts[start : start + size] for start in range(0, len(texts), size)]
 
 
 def create_table(records: list[dict[str, Any]], ensemble: EnsembleConfig) -> pa.Table:
@@ -173,8 +178,7 @@ class NeuralRun:
     def measure_precision(self) -> dict[str, dict[str, float]]:
         results: dict[str, dict[str, float]] = {}
         for ensemble_name in ("default", ENSEMBLE_NAME):
-            batches = (self.texts[start : start + 50] for start in range(0, len(self.texts), 50))
-            predictions = [self.client.predict(batch, ensemble=ensemble_name) for batch in batches]
+            predictions = [self.client.predict(batch, ensemble=ensemble_name) for batch in split_texts(self.texts, 50)]
             for name in LABEL_NAMES:
                 scores = np.concatenate([prediction.outputs[name].scores for prediction in predictions])
                 labels = np.array([record["labels"][name] for record in self.held_out], float)
@@ -250,7 +254,7 @@ class NeuralRun:
         texts = self.texts[:40]
         expected = create_ensemble(self.specification).replace_voters(self.voters).compute_scores(pack_texts(texts))
         for size in (1, 7, len(texts)):
-            replies = [self.client.predict(texts[start : start + size]) for start in range(0, len(texts), size)]
+            replies = list(map(self.client.predict, split_texts(texts, size)))
             scores = [[score for reply in replies for score in reply.outputs[name].scores] for name in LABEL_NAMES]
             if scores != expected.T.tolist():
                 self.violations.append(f"P3: in batches of {size}, the scores differ from those of the pool's weights")
@@ -262,21 +266,24 @@ class NeuralRun:
     def measure_prediction_cost(self, batch_size: int, caller_count: int) -> dict[str, Any]:
         """Compare one predictor's CPU time, HTTP and leases included, with that of one shard's model in this process.
 
-        That model gets the texts of all callers in one batch.
+        That model gets the texts of all callers in one batch. The two alternate in blocks, since a shared machine's
+        speed drifts. The predictor's idle time between them counts too.
         """
         description, texts = self.cluster.read_description(), self.texts
         (predictor,) = (item for item in description.processes if (item.node, item.role) == ("node-0", "predictor"))
         process, step = psutil.Process(predictor.pid), batch_size * caller_count
         compute_logits = fold_weights(load_model(self.specification, "serving"), self.voters[min(self.voters)])
-        batches, ratios = [texts[start : start + batch_size] for start in range(0, len(texts), batch_size)], []
+        ratios = []
         client = Client(description.gateway_urls, description.token, predictor_urls=description.predictor_urls[0])
         with client, ThreadPoolExecutor(caller_count) as callers:
             for _ in range(self.arguments.repeats):
-                start_seconds = time.process_time()
-                for start in range(0, len(texts), step):
-                    compute_logits(pack_texts(texts[start : start + step]))
-                single_seconds, start_seconds = time.process_time() - start_seconds, sum(process.cpu_times()[:2])
-                list(callers.map(client.predict, batches))
+                single_seconds, start_seconds = 0.0, sum(process.cpu_times()[:2])
+                for block in split_texts(texts, COST_BLOCK_TEXT_COUNT):
+                    single_seconds -= time.thread_time()
+                    for batch in split_texts(block, step):
+                        compute_logits(pack_texts(batch))
+                    single_seconds += time.thread_time()
+                    list(callers.map(client.predict, split_texts(block, batch_size)))
                 ratios.append(round((sum(process.cpu_times()[:2]) - start_seconds) / single_seconds, 2))
         return {"single_model_ms": round(1000 * single_seconds / len(texts), 2), "ratios": ratios}
 

@@ -48,7 +48,7 @@ def compute_relative_error(actual, expected):
 def test_logits_and_gradients_match_hugging_face(torch, tmp_path, model_type, dtype):
     encoder = write_tiny_encoder(tmp_path, model_type, dtype).base_model
     ensemble = EnsembleConfig(label_names=("spam", "scam"))
-    model = create_transformer(tmp_path, ensemble=ensemble, step_token_count=4096, max_token_count=300)
+    model = create_transformer(tmp_path, ensemble=ensemble, step_token_count=4096, max_token_count=300, subword_share=0)
     texts = [*create_texts(20)[0], "see you at lunch " * 70]
     generator = np.random.default_rng(0)
     targets = Targets(generator.integers(-1, 2, (len(texts), 2), np.int8), generator.random(len(texts), np.float32))

@@ -8,11 +8,17 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
-from expunge.config import EnsembleConfig
+from expunge.config import EnsembleConfig, ModelConfig, TrainingSpecification
 from expunge.errors import InvalidInputError
 from expunge.models.base import Targets, TextsWithFeatures, pack_texts
+from expunge.models.ensemble import create_ensemble
+from expunge.models.fingerprints import ModelProbe
+from expunge.models.fused_ensemble import FusedEnsemble
+from expunge.models.linear_fusion import LinearFusion
 from expunge.models.metrics import compute_metrics
+from expunge.models.registry import load_model
 from expunge.models.weights import compute_weights_digest, decode_weights, encode_weights
 from tests.support.tiny_encoders import create_texts, create_transformer
 
@@ -30,13 +36,18 @@ assert "torch" not in sys.modules
 print(compute_weights_digest(state | {"logits": logits}).hex())
 """
 # If a change alters this after a release, raise the model's `version`: stored checkpoints no longer apply.
-EXPECTED_DIGEST = "e7ffb8b0fd59f7830dfde5ac79ab0ad300c3d9334127411243461a3bde382b42"
+EXPECTED_DIGEST = "577955564b310852a4d9efcd20749326c3a6f25656eba4fb0253d8ece750482c"
 
 
 def train_texts(model, texts, labels, state=None):
     state = state or model.create_state()
     model.train_slice(state, pack_texts(texts), labels)
     return state
+
+
+def score_shards(model, shards, texts):
+    voters = {index: model.export_weights(train_texts(model, *shard)) for index, shard in enumerate(shards)}
+    return FusedEnsemble(LinearFusion(model)).replace_voters(voters).compute_scores(pack_texts(texts))
 
 
 @pytest.mark.parametrize("cpu_name", ["host", "generic"])
@@ -75,15 +86,38 @@ def test_text_has_one_logit_in_any_batch_and_thread(base_directory):
 
 def test_mean_of_shards_learns_the_label(base_directory):
     texts, labels = create_texts(900, max_word_count=12)
-    model = create_transformer(base_directory, step_token_count=128, pass_count=3)
-    shards = [train_texts(model, texts[start:800:2], labels[start:800:2])["parameters"] for start in range(2)]
-    logits = model.compute_logits({"parameters": np.mean(shards, 0)}, pack_texts(texts[800:]))
-    assert compute_metrics(labels[800:], logits).average_precision > 0.99
+    model = create_transformer(base_directory, step_token_count=128, pass_count=3, subword_share=0)
+    shards = [(texts[start:800:2], labels[start:800:2]) for start in range(2)]
+    scores = score_shards(model, shards, texts[800:])
+    assert compute_metrics(labels[800:], scores).average_precision > 0.99
+
+
+def test_logit_is_blend_of_encoder_and_subword_ensemble(base_directory):
+    texts, labels = create_texts(120, max_word_count=12)
+    shards, config = [(texts[:40], labels[:40]), (texts[40:], labels[40:])], EnsembleConfig(shard_count=2)
+    specification = TrainingSpecification(
+        replace(config, aggregation="count_weighted"), ModelConfig("subword", version=2)
+    )
+    subword = load_model(specification)
+    voters = {index: subword.export_weights(train_texts(subword, *shard)) for index, shard in enumerate(shards)}
+    scores = [create_ensemble(specification).replace_voters(voters).compute_scores(pack_texts(texts))]
+    for share in (0, 0.25):
+        scores.append(
+            score_shards(create_transformer(base_directory, ensemble=config, subword_share=share), shards, texts)
+        )
+    subword_logits, encoder_logits, logits = np.log(np.divide(scores, np.subtract(1, scores)))
+    assert np.allclose(logits, 0.25 * subword_logits + 0.75 * encoder_logits, atol=1e-4)
+
+
+def test_probes_reach_the_encoder(base_directory):
+    """A probe on which the model raises gives NaN, which would hide a changed base."""
+    logits = np.frombuffer(ModelProbe(TrainingSpecification(), create_transformer(base_directory)).compute_logits())
+    assert np.isfinite(logits).all() and len(set(logits)) == len(logits)
 
 
 def test_features_beside_text_are_learned_at_any_scale(base_directory):
     ensemble = EnsembleConfig(label_names=("spam",), extra_feature_count=1)
-    model = create_transformer(base_directory, ensemble=ensemble, step_token_count=64)
+    model = create_transformer(base_directory, ensemble=ensemble, step_token_count=64, subword_share=0)
     labels = (np.arange(400) % 2).astype(np.int8)[:, np.newaxis]
     features = np.where(labels, 3e38, 2).astype(np.float32)
     inputs, state = TextsWithFeatures(pack_texts(["hello"] * 400), features, np.ones(400, bool)), model.create_state()
@@ -94,7 +128,7 @@ def test_features_beside_text_are_learned_at_any_scale(base_directory):
 
 
 def test_special_token_in_text_is_text_and_long_text_is_cut(base_directory):
-    model = create_transformer(base_directory, max_token_count=16)
+    model = create_transformer(base_directory, max_token_count=16, subword_share=0)
     texts = ["[SEP]", "[ sep ]", "hello " * 14, "hello " * 14 + "free " * 100_000]
     logits = model.compute_logits(model.export_weights(model.create_state()), pack_texts(texts))
     assert logits[0] == logits[1] != logits[2] == logits[3]

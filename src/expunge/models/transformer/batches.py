@@ -60,6 +60,14 @@ def _compress_features(features: Array) -> Array:
     return np.asarray(np.sign(features) * (exponents + 2 * mantissas - 2))
 
 
+def convert_labels(labels: Labels) -> Targets:
+    """Return the labels of an ensemble without `label_names` as one column."""
+    if isinstance(labels, Targets):
+        return labels
+    columns = np.ascontiguousarray(labels if labels.ndim == 2 else labels[:, np.newaxis], np.int8)
+    return Targets(columns, np.ones(len(labels), np.float32))
+
+
 def create_batch(
     tokenizer: Any, inputs: Texts | TextsWithFeatures, labels: Labels | None, uses_all_cpus: bool
 ) -> Batch:
@@ -79,10 +87,7 @@ def create_batch(
     if isinstance(inputs, TextsWithFeatures):
         features[:, 1] = inputs.has_features
         features[:, 2 : 2 + feature_count] = _compress_features(inputs.features)
-    if labels is None:
-        labels = np.zeros((len(starts), 0), np.int8)
-    if not isinstance(labels, Targets):
-        labels = Targets(labels if labels.ndim == 2 else labels[:, np.newaxis], np.ones(len(labels), np.float32))
+    labels = convert_labels(np.zeros((len(starts), 0), np.int8) if labels is None else labels)
     loss_weights = (labels.labels != UNKNOWN_LABEL) * labels.record_weights[:, np.newaxis]
     token_ids = np.fromiter(chain.from_iterable(token_lists), np.int32, offsets[-1])
     targets = np.ascontiguousarray(labels.labels, np.float32)

@@ -25,10 +25,11 @@ from expunge.models.base import (
 )
 from expunge.models.context import ModelContext
 from expunge.models.transformer.adapters import AdapterLayout
-from expunge.models.transformer.batches import Batch, create_batch, get_feature_width, list_steps
+from expunge.models.transformer.batches import Batch, convert_labels, create_batch, get_feature_width, list_steps
 from expunge.models.transformer.cpu_encoder import CHUNK_TOKEN_COUNT, ChunkProcessor, FoldedEncoder
 from expunge.models.transformer.cpu_training import CpuTrainer
 from expunge.models.transformer.pretrained import load_encoder
+from expunge.models.transformer.subword_branch import SubwordBranch
 
 if TYPE_CHECKING:
     from expunge.models.transformer.cuda_training import CudaTrainer
@@ -52,10 +53,15 @@ class TransformerOptions(Section, frozen=True):
     pass_count: Annotated[int, Meta(ge=1, le=100)] = 1
     # Later tokens of a text are ignored.
     max_token_count: Annotated[int, Meta(ge=8, le=512)] = 128
+    # A logit is this share of that of a `subword` classifier, plus the rest of the encoder's.
+    subword_share: Annotated[float, Meta(ge=0, lt=1)] = 0.5
 
 
 class TransformerModel:
-    """`parameters` and `means` have the layout of AdapterLayout, and only `parameters` is exported."""
+    """`parameters` and `means` have the layout of AdapterLayout, and `means` is not exported.
+
+    The other arrays, but for `head_squares` and `step_count`, belong to SubwordBranch.
+    """
 
     version = "1"
     takes_context = True
@@ -84,6 +90,7 @@ class TransformerModel:
         label_count = len(self._ensemble.label_names) or 1
         feature_width = get_feature_width(self._ensemble.extra_feature_count)
         self._layout = AdapterLayout(config, options.rank, label_count, feature_width, self._ensemble.seed)
+        self._subword = SubwordBranch(self._ensemble)
         self._thread_buffers = threading.local()
 
     def describe_environment(self) -> str:
@@ -96,7 +103,7 @@ class TransformerModel:
         return f"{description}, {describe_gpu()}"
 
     def create_state(self) -> State:
-        return {
+        return self._subword.create_state() | {
             "parameters": np.zeros(self._layout.parameter_count, np.float32),
             "means": np.zeros(self._layout.parameter_count, np.float32),
             "head_squares": np.zeros_like(self._layout.initial_head),
@@ -111,9 +118,10 @@ class TransformerModel:
         options, factor = self._options, 2 if len(labels) < _SMALL_SLICE_TEXT_COUNT else 1
         steps = list_steps(blocks, options.step_token_count // factor, options.pass_count * factor, self._ensemble.seed)
         self._trainer.train_steps(state, ((step, self._advance_schedule(state)) for step in steps))
+        self._subword.train_slice(state, inputs, convert_labels(labels))
 
     def export_weights(self, state: State) -> Weights:
-        return {"parameters": state["parameters"].copy()}
+        return self._subword.export_weights(state) | {"parameters": state["parameters"].copy()}
 
     def compute_logits(self, weights: Weights, inputs: Inputs) -> Array:
         return self.fold_weights(weights)(inputs)
@@ -124,7 +132,7 @@ class TransformerModel:
         folded = FoldedEncoder(self._encoder, self._layout, trains=False)
         for index, adapter in enumerate(self._layout.split_parameters(parameters)):
             folded.fold_parameters(index, adapter)
-        return functools.partial(self._compute_folded_logits, folded)
+        return functools.partial(self._compute_folded_logits, folded, self._subword.fold_weights(weights))
 
     @functools.cached_property
     def _trainer(self) -> "CpuTrainer | CudaTrainer":
@@ -154,11 +162,15 @@ class TransformerModel:
             raise InvalidInputError(f"the model has {label_count} labels, not {batch.targets.shape[1]}")
         return batch
 
-    def _compute_folded_logits(self, folded: FoldedEncoder, inputs: Inputs) -> Array:
+    def _compute_folded_logits(
+        self, folded: FoldedEncoder, compute_subword_logits: Callable[[Inputs], Array], inputs: Inputs
+    ) -> Array:
         buffers, batch = self._thread_buffers, self._create_batch(inputs)
         if not hasattr(buffers, "processor"):
             buffers.processor = ChunkProcessor(self._encoder, self._layout, self._options.max_token_count, trains=False)
         parts = [
             buffers.processor.compute_logits(folded, chunk).ravel() for chunk in batch.split_texts(CHUNK_TOKEN_COUNT)
         ]
-        return np.concatenate([np.zeros(0), *parts]).reshape(get_logit_shape(self._ensemble, len(batch.features)))
+        encoder_logits, share = np.concatenate([np.zeros(0), *parts]), self._options.subword_share
+        logits = (1 - share) * encoder_logits + share * compute_subword_logits(inputs).ravel()
+        return logits.reshape(get_logit_shape(self._ensemble, len(batch.features)))
