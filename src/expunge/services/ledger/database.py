@@ -5,6 +5,7 @@ import itertools
 import os
 import secrets
 import sqlite3
+import time
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any
@@ -15,7 +16,7 @@ from expunge.errors import DiskFullError, UnavailableError
 from expunge.format_versions import LEDGER_DATABASE_FORMAT
 from expunge.migrations.ledger_database_v1 import seal_stored_histories
 from expunge.storage.disk.durability import create_directory, sync_path
-from expunge.storage.ledger.client import get_entry_key_range, select_ancestors
+from expunge.storage.ledger.client import ENTRY_PREFIX, get_entry_key_range, select_ancestors
 from expunge.storage.ledger.protocol import (
     MAX_PAGE_BYTES,
     MAX_PAGE_ITEMS,
@@ -51,8 +52,16 @@ _SELECT_ITEMS = "SELECT row_id, key, rank, checksum, value FROM items"
 _WINS_OVER_STORED_ITEM = (
     "NOT EXISTS (SELECT 1 FROM items WHERE key = given.key AND (rank, checksum) >= (given.rank, given.checksum))"
 )
+_MERGE_ITEM = """
+INSERT INTO items VALUES (?, ?, ?, ?, ?) ON CONFLICT (key) DO UPDATE
+SET row_id = excluded.row_id, rank = excluded.rank, checksum = excluded.checksum, value = excluded.value
+WHERE NOT coalesce((rank, checksum) >= (excluded.rank, excluded.checksum), FALSE)
+"""
 _SCRUB_ROW_COUNT = 100
 _DEFAULT_CHECKPOINT_PAGE_COUNT = 1000
+# Nearly a million ids. The checkpoint blocks the node for a quarter of a second on a disk of 125 MiB/s.
+_WAVE_CHECKPOINT_PAGE_COUNT = 8000
+_CHECKPOINT_DELAY_SECONDS = 10
 
 
 class DamagedLedgerError(UnavailableError):
@@ -91,6 +100,7 @@ class LedgerDatabase:
         self._session_id = b""
         self._last_row_id = 0
         self._scrubbed_row_id = 0
+        self._wave_end_time = 0.0
 
     def _connect(self) -> sqlite3.Connection:
         create_directory(self.path.parent)
@@ -198,9 +208,9 @@ class LedgerDatabase:
     def write_items(self, items: list[LedgerItem]) -> None:
         """Merge `items` in one durable transaction, which also saves `peer_cursors`."""
         peer_cursors = dict(self.peer_cursors)
+        self._set_checkpoint_size(items)
         with self._connection as connection:
-            for start in range(0, len(items), MAX_PAGE_ITEMS):
-                self._insert_winners(items[start : start + MAX_PAGE_ITEMS])
+            self._insert_winners(items)
             if any(item.key.startswith(VERSION_PREFIX) for item in items):
                 # The rank of a history is its number of steps.
                 connection.execute(
@@ -215,18 +225,21 @@ class LedgerDatabase:
         self._saved_peer_cursors = peer_cursors
 
     def _insert_winners(self, items: list[LedgerItem]) -> None:
-        """One statement covers all rows, because each SQLite call has to wait for the GIL afterwards."""
-        values: list[object] = []
+        """A statement that selected the rows would first copy them to a temporary file."""
+        rows = []
         for item in map(self._seal_item, items):
             self._last_row_id += 1
-            values += (self._last_row_id, item.key, item.rank, item.checksum, item.value)
-        with_clause = _create_with_clause(len(items), "row_id", "key", "rank", "checksum", "value")
-        # Of two items with one key, the winner is inserted last and replaces the other.
-        self._connection.execute(
-            f"INSERT OR REPLACE INTO items {with_clause}"
-            f" SELECT * FROM given WHERE {_WINS_OVER_STORED_ITEM} ORDER BY rank, checksum",
-            values,
-        )
+            rows.append((self._last_row_id, item.key, item.rank, item.checksum, item.value))
+        self._connection.executemany(_MERGE_ITEM, rows)
+
+    def _set_checkpoint_size(self, items: list[LedgerItem]) -> None:
+        """A checkpoint writes a large entry a second time, so it waits until a wave is over."""
+        now = time.monotonic()
+        if any(len(item.value) > MAX_SMALL_ENTRY_BYTES and item.key.startswith(ENTRY_PREFIX) for item in items):
+            self._wave_end_time = now + _CHECKPOINT_DELAY_SECONDS
+        if self.snapshot is None:
+            page_count = _WAVE_CHECKPOINT_PAGE_COUNT if now < self._wave_end_time else _DEFAULT_CHECKPOINT_PAGE_COUNT
+            self._connection.execute(f"PRAGMA wal_autocheckpoint = {page_count}")
 
     def read_items(self, keys: list[str]) -> ItemPage:
         """Return the items in the order of `keys`, of which there are MAX_PAGE_ITEMS at most."""
