@@ -28,6 +28,7 @@ async def test_pauses(monkeypatch, uncached_index, cache_bytes, free_bytes, expe
 
     sizes = {f"shard-0/1-segment-{index}": 1 for index in range(COPY_COUNT)}
     directory = SimpleNamespace(sizes={"shard-0": sizes}, has_copy=lambda reference: True, read=read)
+    directory.count_stored_bytes = lambda: sum(sizes.values())
     references = SimpleNamespace(get_reference=lambda key: ObjectReference(key, 1, b""))
     monkeypatch.setattr(scrubber, "asyncio", SimpleNamespace(sleep=sleep))
     monkeypatch.setattr(scrubber, "_count_read_blocks", lambda: block_counts[0])

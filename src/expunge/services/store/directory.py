@@ -107,6 +107,10 @@ class ObjectDirectory:
                 elif key not in sizes:
                     self._set_size(key, INVALID_SIZE)
 
+    def count_stored_bytes(self) -> int:
+        """The batches of copy jobs do not count."""
+        return self._group_bytes.total()
+
     def get_free_bytes(self) -> int:
         return shutil.disk_usage(self.disk.path).free
 

@@ -1,13 +1,14 @@
 """The objects that the latest SweepView keeps alive, directly or through manifests."""
 
 from collections import defaultdict
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 import msgspec
 
 from expunge.errors import AttemptClosedError, InvalidInputError, ObjectUnavailableError
 from expunge.formats import BATCH_GROUP, ObjectReference, parse_object_key
-from expunge.protocol import SweepView
+from expunge.protocol import ShardReferences, SweepView
 from expunge.storage.objects.interface import ObjectStore
 from expunge.storage.objects.partial_copies import get_partial_copy_key
 from expunge.training.manifests import decode_manifest
@@ -53,6 +54,9 @@ class References:
         self.view = SweepView(0, 0, -1, [], [], [], [])
         self.view_count = 0
         self.groups: dict[str, GroupReferences] = {}
+        # The shards of `view` by their `id()`, and those ids by the groups that the shards reference.
+        self._shards: dict[int, ShardReferences] = {}
+        self._shard_ids: dict[str, set[int]] = defaultdict(set)
         self._open_attempt_ids: frozenset[int] = frozenset()
         self._partial_copy_keys: set[str] = set()
         self._no_references = GroupReferences(GroupRoots())
@@ -69,16 +73,26 @@ class References:
         return True
 
     def _update_groups(self, view: SweepView) -> None:
-        """Views arrive several times a second and differ in few shards, so only the groups of those are rebuilt."""
-        changed_shards = set(view.shards) ^ set(self.view.shards)
-        references = filter(None, (item for shard in changed_shards for item in (shard.manifest, shard.model)))
-        changed_groups = {BATCH_GROUP, *(get_group(reference.key) for reference in references)}
-        new_roots = _collect_roots(view, changed_groups)
-        for group in changed_groups - new_roots.keys():
+        """Views arrive several times a second and differ in few shards, so only the groups of those are rebuilt.
+
+        A view from a delta shares its other shards with the last one, and ids compare much faster than values.
+        """
+        old_shards, self._shards = self._shards, dict(zip(map(id, view.shards), view.shards, strict=True))
+        changed_groups = set()
+        for shard_id in old_shards.keys() ^ self._shards.keys():
+            for group in _list_groups(old_shards.get(shard_id) or self._shards[shard_id]):
+                self._shard_ids[group] ^= {shard_id}
+                changed_groups.add(group)
+        self._set_roots(BATCH_GROUP, GroupRoots(batches=list(view.batches)))
+        for group in changed_groups:
+            self._set_roots(group, _collect_roots(map(self._shards.__getitem__, self._shard_ids[group]), group))
+
+    def _set_roots(self, group: str, roots: GroupRoots) -> None:
+        if roots == self._no_references.roots:
             self.groups.pop(group, None)
-        for group, roots in new_roots.items():
-            if self.get_group(group).roots != roots:
-                self.groups[group] = GroupReferences(roots)
+            self._shard_ids.pop(group, None)
+        elif roots != self.get_group(group).roots:
+            self.groups[group] = GroupReferences(roots)
 
     def get_group(self, group: str) -> GroupReferences:
         return self.groups.get(group, self._no_references)
@@ -105,14 +119,17 @@ class References:
             raise InvalidInputError(f"{reference.key} is already referenced with another digest")
 
 
-def _collect_roots(view: SweepView, groups: set[str]) -> dict[str, GroupRoots]:
-    """Return the roots of the batches, and of the shards among `groups`."""
-    roots: dict[str, GroupRoots] = defaultdict(GroupRoots)
-    for shard in view.shards:
-        if shard.manifest is not None and get_group(shard.manifest.key) in groups:
-            roots[get_group(shard.manifest.key)].manifests.append(shard.manifest)
-        if shard.model is not None and get_group(shard.model.key) in groups:
-            roots[get_group(shard.model.key)].models.append(shard.model)
-    for batch in view.batches:
-        roots[get_group(batch.key)].batches.append(batch)
-    return roots
+def _list_groups(shard: ShardReferences) -> set[str]:
+    return {get_group(reference.key) for reference in (shard.manifest, shard.model) if reference is not None}
+
+
+def _collect_roots(shards: Iterable[ShardReferences], group: str) -> GroupRoots:
+    """Return the roots of `group`, in an order that does not depend on that of `shards`."""
+
+    def select_references(references: Iterable[ObjectReference | None]) -> list[ObjectReference]:
+        return sorted((item for item in references if item and get_group(item.key) == group), key=lambda item: item.key)
+
+    shards = list(shards)
+    return GroupRoots(
+        select_references(shard.manifest for shard in shards), select_references(shard.model for shard in shards)
+    )

@@ -33,14 +33,13 @@ class Scrubber:
         """
         directory, unpaused_count = self._directory, 0
         for group in random.sample(list(directory.sizes), len(directory.sizes)):
-            can_cache_copies = self._can_cache_copies()
             for key in list(directory.sizes[group]):
                 reference = self._references.get_reference(key)
                 if reference is None or reference.node or not directory.has_copy(reference):
                     continue
                 block_count = _count_read_blocks()
                 await directory.read(get_whole_range(reference), IoClass.BACKGROUND)
-                if can_cache_copies and _count_read_blocks() > block_count:
+                if _count_read_blocks() > block_count and self._can_cache_copies():
                     unpaused_count = _UNPAUSED_COPY_COUNT
                 if (unpaused_count := unpaused_count - 1) < 0:
                     await asyncio.sleep(max(reference.size, _MIN_SCRUB_BYTES) / self._options.scrub_bytes_per_second)
@@ -48,7 +47,7 @@ class Scrubber:
     def _can_cache_copies(self) -> bool:
         """Without room for all, a faster pass would only evict other pages, again and again."""
         memory = psutil.virtual_memory()
-        stored_bytes = sum(sum(sizes.values()) for sizes in self._directory.sizes.values())
+        stored_bytes = self._directory.count_stored_bytes()
         return bool(stored_bytes < self._options.cache_bytes and memory.free > _MIN_FREE_MEMORY_SHARE * memory.total)
 
 
