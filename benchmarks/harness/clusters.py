@@ -180,7 +180,8 @@ def _finish_round(
 def send_records(endpoints: Endpoints, tables: Iterable[pa.Table]) -> int:
     max_pending = min(IMPORT_REQUESTS_PER_GATEWAY * len(endpoints.gateway_urls), 16)
     with endpoints.create_client() as client:
-        return sum(result.accepted for result in send_tables(client, tables, IMPORT_REQUEST_BYTES, max_pending))
+        results = send_tables(client, tables, IMPORT_REQUEST_BYTES, max_pending, client.get_specification().ensemble)
+        return sum(result.accepted for result in results)
 
 
 def finish_import(endpoints: Endpoints, record_count: int, started_at: float, timeout_seconds: float) -> ImportResult:

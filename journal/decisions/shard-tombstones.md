@@ -30,3 +30,15 @@ A part cannot be verified by the chain's digests. The ledger node verifies the e
 - A ledger node sends large entries one at a time, at 200 MB/s, and cancels abandoned reads. The hedge for those is 2 s.
 - Audits read through the tree. They verify each entry by its digest, so the cache cannot change their result.
 - The processes of a starting node leave the missing entries to one of them, whatever their number.
+
+## The append
+
+The stage `ledger` took 2.7 s at `large`, mostly, I assume, behind those reads: the gateways and the ingest jobs asked for the first entry while the second was written. The write itself had waste too. One entry of 200,000 ids, 6.8 MB, three times each:
+
+| | Written, MB | CPU, ms |
+|---|---|---|
+| Before | 18.7 | 92, 75, 81 |
+| An upsert in place of `INSERT ... SELECT ... ORDER BY`, which went through a temporary file, and the checkpoint 10 s later | 6.9 | 28, 25, 19 |
+
+With the leader's encoding and five TLS writes, 70 ms, and 55 ms on a disk of 125 MiB/s, an entry should take about 0.2 s, and a wave's mean wait 0.35 s. Half of an entry is the zeros of whole-user tombstones.
+Leaving them out would halve the rest, and needs a new entry format. Not built.

@@ -2,12 +2,15 @@
 
 from types import SimpleNamespace
 
+import numpy as np
 import pyarrow as pa
 import pytest
 
 from expunge.api import IngestResult
 from expunge.cli import bulk_ingest
+from expunge.config import EnsembleConfig
 from expunge.control.ingest import ATTEMPT_TIMEOUT_SECONDS
+from expunge.data.records.placement import compute_shard_indexes
 from expunge.errors import UnavailableError
 from expunge.files.synthetic import SyntheticData
 
@@ -44,3 +47,27 @@ def test_requests_grow_on_fast_disks(monkeypatch):
 def test_import_fails_if_a_small_request_fails_too(monkeypatch):
     with pytest.raises(UnavailableError, match="failure_count=2"):
         import_records(monkeypatch, 1)
+
+
+@pytest.mark.parametrize("is_skewed", [False, True])
+def test_requests_hold_few_shards_are_evenly_spaced_and_keep_every_record(is_skewed):
+    ensemble, max_bytes, read_count = EnsembleConfig(shard_count=1024), 200_000, 0
+    numbers = np.arange(200_000)
+    user_ids = pa.array(np.where(is_skewed & (numbers % 4 > 0), 7, numbers)).cast(pa.string())
+    table = pa.table({"user_id": user_ids, "number": numbers}, metadata={"key": "value"})
+
+    def read_tables():
+        nonlocal read_count
+        for batch in table.to_batches(1000):
+            read_count += len(batch)
+            yield pa.table(batch)
+
+    requests = [(item, read_count) for item in bulk_ingest.group_tables_by_shards(read_tables(), max_bytes, ensemble)]
+    assert pa.concat_tables(request for request, _ in requests).sort_by("number").equals(table, check_metadata=True)
+    assert all(request.nbytes <= max_bytes for request, _ in requests)
+    assert len(requests) <= 1.4 * table.nbytes / max_bytes
+    early_requests = [(request, count) for request, count in requests if count < len(table)]
+    assert len(early_requests) >= len(requests) - 4
+    for request, _ in early_requests:
+        assert np.ptp(compute_shard_indexes(request["user_id"], ensemble)) < bulk_ingest.MAX_REQUEST_SHARDS
+    assert np.diff([count for _, count in early_requests]).max() <= 2 * max_bytes * len(table) / table.nbytes

@@ -196,7 +196,7 @@ def send_records(
 
     task = progress.add_task("Sending", total=result.record_count)
     try:
-        for reply in send_tables(client, read_valid_records()):
+        for reply in send_tables(client, read_valid_records(), ensemble=source.ensemble):
             result.accepted += reply.accepted
             result.suppressed += reply.suppressed
             result.expired += reply.expired

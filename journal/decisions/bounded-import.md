@@ -1,0 +1,26 @@
+# An import that is bounded in space, and reads few ranges
+
+## Problem
+
+At the [large profile](large-runs.md), a billion records filled disks of 24 GB with their batches, and were refused. In five rounds that the benchmark paced, they took 645 s.
+
+- Each batch had a range of about 10 kB for each of 4,096 shards. So 3,500 batches were 14 million reads, each a call to a store's one thread, and as many list entries in the leader and its jobs.
+- Each batch's index had 229 kB, and each of 384 trainers fetched all of them: 307 GB, for 168 GB of records.
+- From 512 batches on, every shard was compacted again and again, and each time most of its segments were rewritten.
+
+**Roofline.** The disks are the limit. A node of `large` writes 10.5 GB of batches and about 8 GB of segments, which is 140 s at 125 MiB/s. A node of `production` writes nine tenths of that, in 127 s. The target there is 190 s.
+Each further compaction of unordered records writes the segments again, so an import must have as few as the space permits.
+
+## Few shards in a batch
+
+| Option | Verdict |
+|---|---|
+| Larger requests | A gateway needs four times a body in memory, and 256 MB gain only a factor of four. |
+| The gateway collects several requests, and writes a batch for each range of shards | It cannot answer before all are durable, so a client would need 16 requests open at each gateway. Not built. |
+| One call reads a shard's ranges from all batches on a store | 70 times fewer calls, but the indexes, the ranges' headers and the leader's lists remain. Not built. |
+| **The client regroups its records, so that a request holds 256 shards** | Chosen. No server changes, and placement needs no secret. |
+
+At 4,096 shards that is 16 times fewer ranges, and each trainer's indexes fall from 800 MB to 50 MB at most. A batch is also deleted once its own 256 shards are compacted, and not at the very end.
+
+The client holds 8 requests' worth of records at 4,096 shards, or 512 MB, and 128 MB at 1,024. Sending each range when it is full would send 16 requests at once and then none, and the leader would take each pause for the end
+of the import. So the fullest range is sent whenever the buffer is at its limit, which staggers them. A client that calls `ingest_arrow` itself still makes batches of all shards.

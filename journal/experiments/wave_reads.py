@@ -1,0 +1,101 @@
+"""Counts the CPU time and the bytes that each role spends on a large wave, with 4,096 shards of a few records.
+
+PYTHONPATH=. python journal/experiments/wave_reads.py NODE_COUNT SLOT_COUNT SHARD_COUNT ID_COUNT
+The model has four weights, so that the tombstones are nearly all of the data. The run ends with an audit.
+"""
+
+import subprocess
+import sys
+import tempfile
+import time
+import urllib.request
+from collections import Counter
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from pathlib import Path
+
+import numpy as np
+import psutil
+import pyarrow as pa
+
+from benchmarks.harness.clusters import Endpoints, wait_until_settled
+from benchmarks.harness.stages import summarize_stages
+from expunge.cluster.temporary import TemporaryCluster
+
+NODE_COUNT, SLOT_COUNT, SHARD_COUNT, ID_COUNT = map(int, sys.argv[1:5])
+RECORD_COUNT = 8 * SHARD_COUNT
+REQUEST_COUNT = 10
+CONFIG = f"""
+    ensemble = {{ shard_count = {SHARD_COUNT}, feature_count = 4 }}
+    model.name = "logistic"
+    training.slots_per_node = {SLOT_COUNT}
+    serving.processes_per_node = 1
+"""
+
+
+def read_usage(cluster: TemporaryCluster) -> Counter[tuple[str, str]]:
+    totals: Counter[tuple[str, str]] = Counter()
+    for entry in cluster.read_description().processes:
+        process = psutil.Process(entry.pid)
+        role = "etcd" if entry.role == "etcd" else process.cmdline()[0].rpartition("/")[2].partition("-")[0].strip()
+        totals[role, "CPU-s"] += sum(process.cpu_times()[:2])
+        totals[role, "MB read"] += process.io_counters().read_chars / 1e6
+        totals[role, "MB written"] += process.io_counters().write_chars / 1e6
+        totals[role, "MB private"] += process.memory_full_info().uss / 1e6
+    return totals
+
+
+@contextmanager
+def measure_phase(cluster: TemporaryCluster, name: str) -> Iterator[None]:
+    initial, start_time = read_usage(cluster), time.monotonic()
+    yield
+    print(f"{name}: {time.monotonic() - start_time:.1f} s")
+    usage = read_usage(cluster)
+    for role in sorted({role for role, _ in usage}):
+        values = (f"{usage[key] - initial[key]:8.1f} {key[1]}" for key in usage if key[0] == role)
+        print(f"  {role:11}", *values, flush=True)
+
+
+def scrape_metrics(endpoints: Endpoints) -> dict[str, tuple[int, bytes]]:
+    headers = {"Authorization": f"Bearer {endpoints.token}"}
+    with urllib.request.urlopen(
+        urllib.request.Request(f"{endpoints.gateway_urls[0]}/metrics", headers=headers)
+    ) as reply:
+        return {"": (0, reply.read())}
+
+
+def main() -> None:
+    random = np.random.default_rng(0)
+    features = pa.FixedSizeListArray.from_arrays(random.random(4 * RECORD_COUNT, np.float32), 4)
+    user_ids = [f"u{number}" for number in range(RECORD_COUNT)]
+    table = pa.table({"user_id": user_ids, "features": features, "label": random.integers(0, 2, RECORD_COUNT)})
+    wave = [*user_ids[::2], *(f"w{number}" for number in range(ID_COUNT - RECORD_COUNT // 2))]
+    with (
+        tempfile.TemporaryDirectory() as directory,
+        TemporaryCluster(Path(directory), CONFIG, NODE_COUNT, "etcd") as cluster,
+        cluster.create_client() as client,
+        ThreadPoolExecutor(REQUEST_COUNT) as executor,
+    ):
+        description = cluster.read_description()
+        endpoints = Endpoints(description.gateway_urls, description.token)
+        client.ingest(table.to_pylist())
+        wait_until_settled(endpoints, 300)
+        first_scrape = scrape_metrics(endpoints)
+        with measure_phase(cluster, "until retrained"):
+            lists = [wave[start::REQUEST_COUNT] for start in range(REQUEST_COUNT)]
+            erasures = list(executor.map(lambda ids: client.erase(user_ids=ids).wait_until("retrained"), lists))
+        assert sum(erasure.matched_records for erasure in erasures) == RECORD_COUNT // 2
+        print(summarize_stages(first_scrape, scrape_metrics(endpoints)))
+        with measure_phase(cluster, "until purged, and 20 s more"):
+            for erasure in erasures:
+                erasure.wait_until("purged")
+            time.sleep(20)
+        assert client.get_status().record_count == RECORD_COUNT // 2
+        with measure_phase(cluster, "audit"):
+            command = [sys.executable, "-m", "expunge", "audit", "--data-directory", directory]
+            subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+
+
+if __name__ == "__main__":
+    main()
