@@ -358,6 +358,7 @@ No program can decide these cases. Each entry has the argument.
 - [After two machine replacements, the ledger archive was not found or had split](bugs/identity-replacements-lose-archive.md)
 - [A symbolic link at a moved directory's old path split the archive](bugs/identity-symbolic-link-splits-archive.md)
 - [A copy of two nodes that keeps one address writes the archive of its original](bugs/identity-two-node-copy-keeps-one-address.md)
+- [With empty disks and an unmounted archive, a restore lost the erasures](bugs/identity-absent-archive-loses-erasures.md)
 - [UUID bytes in the order of .NET were stored as another id](bugs/ids-dotnet-uuid-bytes-are-misread.md)
 - [An erasure over HTTP did not report records under a damaged spelling of its id](bugs/ids-http-erasure-misses-damaged-spelling.md)
 - [A byte order mark in a cell merges several users' rows](bugs/import-byte-order-mark-merges-rows.md)

@@ -163,7 +163,8 @@ def test_repeated_restore_reports_a_lost_erasure_until_it_is_sent_again(start_cl
     shutil.rmtree(cluster.data_directory / "node-0" / "ledger")
     delete_archive(cluster)
     for _ in range(2):
-        assert restore_from_disks(cluster, "--allow-lost-ledger")["lost_erasure_ids"] == [erasure.id]
+        result = restore_from_disks(cluster, "--allow-lost-ledger", "--skip-archive-check")
+        assert result["lost_erasure_ids"] == [erasure.id]
 
     cluster.config_text = create_config()
     cluster.start()

@@ -44,7 +44,7 @@ def test_discard_unread_keeps_only_the_records_of_the_cluster(
         shutil.rmtree(cluster.data_directory / name)
     delete_archive(cluster)
     shutil.copytree(tmp_path / "objects", node_directory / "objects")
-    cluster.start()
+    cluster.start(*["--skip-archive-check"] * has_bucket)
     wait_until(lambda: "unread_data" in list_problem_codes(cluster))
     with cluster.create_client() as client:
         client.ingest([new_record])

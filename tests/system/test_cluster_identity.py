@@ -243,10 +243,21 @@ def test_replacement_elsewhere_has_the_archive_and_the_bucket_prefix(nodes, gara
     with nodes.create_client() as client:
         client.ingest([create_canary("u2")])
     nodes.wipe_nodes("c")
+    # Empty disks must not found a new archive, which a restore would take for the real one.
+    (tmp_path / "archive").rename(tmp_path / "unmounted")
+    nodes.start_nodes("c", "c")
+    wait_until(lambda: "--skip-archive-check" in (tmp_path / "c" / "c" / "logs" / "controller.log").read_text())
+    nodes.wipe_nodes("c")
+    assert not list((tmp_path / "archive").glob("*"))
+    (tmp_path / "unmounted").rename(tmp_path / "archive")
     nodes.client_name = "x"
     nodes.start_nodes("x", "x", "--restore")
     arguments = ["restore", "--config", tmp_path / "x.toml", "--from-disks", "--allow-lost-ledger"]
     refusal = run_expunge(*arguments, "--data-directory", tmp_path / "x")
+    (tmp_path / "archive").rename(tmp_path / "unmounted")
+    archive_refusal = run_expunge(*arguments, "--replace", "--data-directory", tmp_path / "x")
+    assert archive_refusal.returncode == 1 and "--skip-archive-check" in archive_refusal.stderr
+    (tmp_path / "unmounted").rename(tmp_path / "archive")
     assert nodes.run_command(*arguments, "--replace")["record_count"] == 1
     nodes.stop_nodes("x")
     nodes.start_nodes("x", "x")

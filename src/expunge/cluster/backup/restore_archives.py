@@ -24,7 +24,6 @@ from expunge.errors import (
     InvalidInputError,
     UnavailableError,
 )
-from expunge.formats import EPOCH_SHIFT
 from expunge.identity.claims import Incarnation, RestoreMode, judge_claim, raise_incarnation
 from expunge.recovery.evidence import ArchiveContents, BackupContents, LedgerContents
 from expunge.recovery.ledger_copies import LedgerCopies
@@ -104,9 +103,9 @@ class RestoreArchives:
         if self._mode == "copy":
             source = await self._find_archives(self._source_id)
             other_archives, error = [*source.archives, *source.unchosen_archives], error or source.error
-        if not own_archives and not other_archives and self._nodes.commit_number % (1 << EPOCH_SHIFT):
-            # Only an archive shows that the ledgers are complete, because an emptied one has copied its peers.
-            error = error or "the cluster has made erasures without one"
+        if not own_archives and not other_archives:
+            # Only an archive shows that no erasure is missing: the ledgers may be emptied, and a backup is older.
+            error = error or "none was found"
         # --allow-lost-ledger does not skip it, because the archive matters most when the nodes' ledgers are lost.
         if error and not self._settings.skips_archive_check:
             raise UnavailableError(

@@ -6,6 +6,7 @@ from collections.abc import Callable
 
 from msgspec import msgpack
 
+from expunge.config import ProcessSettings
 from expunge.errors import ClusterReplacedError, IdentityConflictError, UnavailableError
 from expunge.identity.claims import Claim, is_replaced, plan_start
 from expunge.services.controller.archive_client import ArchiveClient
@@ -15,6 +16,7 @@ from expunge.storage.archive.ledger_archive import LedgerArchive
 from expunge.storage.archive.location import create_claim, describe_other_location
 from expunge.storage.archive.search import ArchiveSearch, check_default_id, find_archive
 from expunge.storage.ledger.protocol import create_item
+from expunge.storage.objects.backends import open_prefix_claim
 
 RETRY_DELAY_SECONDS = 0.2
 
@@ -44,6 +46,7 @@ async def claim_archives(client: ArchiveClient, search: ArchiveSearch, is_at_res
     try:
         if stored is None:
             await check_default_id(settings)
+            await _check_bucket_unused(settings)
         archives = [await client.open_archive(), *([] if is_first else search.list_last_archives())]
         for archive in archives:
             await archive.write_link()
@@ -55,6 +58,14 @@ async def claim_archives(client: ArchiveClient, search: ArchiveSearch, is_at_res
             raise
     await client.write_incarnation(claim.incarnation)
     return not is_first
+
+
+async def _check_bucket_unused(settings: ProcessSettings) -> None:
+    """Raise UnavailableError if a cluster has led on the bucket prefix, since that cluster had an archive."""
+    if (prefix_claim := open_prefix_claim(settings)) and not settings.skips_archive_check:
+        claim = await prefix_claim.read_claim()
+        if claim and claim.incarnation.number:
+            raise UnavailableError("the bucket prefix has been in use, and its ledger archive is absent")
 
 
 class ReplacementMonitor:
