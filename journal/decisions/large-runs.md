@@ -47,3 +47,8 @@ The adjacent wave [overloaded the ledger](../bugs/ledger-large-wave-overloads-re
 the benchmark's four status requests a second are a sixth, and the store on its node, at 76%.
 
 For the next run: start more drivers than the load needs, since one machine in twelve was starved.
+
+## The third run
+
+**The question, written before it:** a job now reads only its shard's tombstones. Does that end the overload of the ledger, and which stage of a wave is then the longest? The overload needs 384 real trainers
+and 48 links, which neither `fleet` nor one machine has. To save the import's time, this run has a fifth of the records, so its jobs are shorter and it is no result for the target.
