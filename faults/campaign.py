@@ -10,8 +10,6 @@ from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
-import numpy as np
-
 from expunge import AsyncClient
 from expunge.control.quorum.changes import MIN_MEMBER_COUNT
 from expunge.errors import ExpungeError
@@ -22,7 +20,7 @@ from faults.backends import Backend
 from faults.checks.facts import CLOCK_TOLERANCE_SECONDS
 from faults.cluster import Cluster, Node, read_prefix_name
 from faults.damage_faults import ARCHIVE_KINDS, DAMAGE_FAULT_KINDS
-from faults.disk_search import DiskSearcher
+from faults.disk_search import DiskSearcher, list_background_indexes
 from faults.ensemble_faults import ENSEMBLE_KINDS
 from faults.history import BUCKET_NAME, DiskDeclaration, Fault, History, Round
 from faults.injection import FAULT_KINDS, FaultMissedError, Target
@@ -169,14 +167,7 @@ class Campaign:
         self._workload.clients.predictor_urls += [
             self._cluster.config.cluster.get_url(worker.config, "predictor") for worker in self._cluster.workers
         ]
-        background_indexes = np.unique(
-            [
-                index
-                for record in self._workload.records
-                if record.kind == "background"
-                for index in record.weight_indexes
-            ]
-        )
+        background_indexes = list_background_indexes(self._workload.records)
         self._searchers = {
             node: DiskSearcher(node.name, node.disk_directory, background_indexes) for node in self._cluster.nodes
         }

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import io
+import ssl
 import time
 from collections.abc import Awaitable, Callable, Sequence
 from typing import Any
@@ -32,23 +33,30 @@ class RecordingClients:
         cluster = config.cluster
         self.gateway_urls = cluster.list_urls("gateway")
         self.predictor_urls = cluster.list_urls("predictor")
-        self.sdk = AsyncClient(self.gateway_urls, token)
         # Ascending, each once.
         self.versions = [0]
         self.leader_node = cluster.nodes[0].name
         self._records = records
         self._history = history
-        self._session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(limit=0), headers={"Authorization": f"Bearer {token}"}
-        )
+        self._cluster = cluster
+        self._resources = contextlib.AsyncExitStack()
+        self.open_clients(token)
+
+    def open_clients(self, token: str) -> None:
+        """Later calls use `token` and the current content of the authority's file, on new connections."""
+        ca_file = self._cluster.tls.ca_file if self._cluster.tls else None
+        self.sdk = AsyncClient(self._cluster.list_urls("gateway"), token, ca_file=ca_file)
+        connector = aiohttp.TCPConnector(limit=0, ssl=ssl.create_default_context(cafile=ca_file) if ca_file else True)
+        self._session = aiohttp.ClientSession(connector=connector, headers={"Authorization": f"Bearer {token}"})
+        self._resources.push_async_callback(self._session.close)
+        self._resources.push_async_callback(self.sdk.close)
 
     @property
     def highest_version(self) -> int:
         return self.versions[-1]
 
     async def close(self) -> None:
-        await self.sdk.close()
-        await self._session.close()
+        await self._resources.aclose()
 
     async def predict_records(
         self, url: str | None, indexes: list[int], min_version: int | None = None, ensemble: str | None = None

@@ -5,7 +5,7 @@ import json
 import os
 import re
 import time
-from collections.abc import Container, Iterator
+from collections.abc import Container, Iterable, Iterator
 from pathlib import Path
 from typing import NamedTuple
 
@@ -14,7 +14,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from faults.history import DiskSearch
+from faults.history import DiskSearch, Record
 from faults.memory_search import read_stable_blocks
 from faults.records import TOKEN_PATTERN
 
@@ -129,6 +129,11 @@ def _decode_safetensors(data: memoryview) -> tuple[int, np.ndarray, bool]:
     # A truncated bitmap leaves masks without a block, and so without weight indexes.
     positions = positions[positions < 64 * len(blocks)]
     return size, blocks[positions // 64] * 64 + positions % 64, False
+
+
+def list_background_indexes(records: Iterable[Record]) -> np.ndarray:
+    """Return the indexes of the weights that ordinary records train, which identify no canary."""
+    return np.unique([index for record in records if record.kind == "background" for index in record.weight_indexes])
 
 
 class DiskSearcher:

@@ -101,6 +101,8 @@ class Workload:
         self._pending_tasks: dict[str, set[asyncio.Task]] = defaultdict(set)
         self._tasks = asyncio.TaskGroup()
         self._last_status: ClusterStatus | None = None
+        # The predictors of nodes that do not exist at present, which get no requests.
+        self.absent_urls: set[str] = set()
 
     async def run_clients(self, inject_faults: Callable[[], Awaitable[None]], script: Script | None = None) -> None:
         """Send the workload during `inject_faults`, then drain it. A RecoveryError ends the run and joins the history.
@@ -282,7 +284,7 @@ class Workload:
     def _send_prediction(self, url: str | None, indexes: list[int]) -> None:
         # A new client sends 0, which is the token that lets a stale predictor answer.
         min_version = self._random.choice([None, 0, 0, self.clients.highest_version]) if url else None
-        if len(self._pending_tasks["predictions"]) < _MAX_PENDING_PREDICTIONS:
+        if url not in self.absent_urls and len(self._pending_tasks["predictions"]) < _MAX_PENDING_PREDICTIONS:
             self._start_task("predictions", self.clients.predict_records(url, [BASELINE_INDEX, *indexes], min_version))
             for ensemble in self._last_status.ensembles if url and self._last_status else ():
                 if ensemble.state in ("loading", "ready"):

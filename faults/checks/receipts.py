@@ -59,7 +59,12 @@ class ReceiptChecker:
         self._retained_indexes = {
             facts.get_shard_indexes(DEFAULT_ENSEMBLE_NAME)[index]: index for index in np.flatnonzero(facts.is_retained)
         }
-        self._public_keys = [load_pem_public_key(key.pem.encode()) for key in facts.history.select_events(PublicKey)]
+        keys = [load_pem_public_key(key.pem.encode()) for key in facts.history.select_events(PublicKey)]
+        # By fingerprint. A run that rotates the key has several.
+        self._public_keys = {
+            hashlib.sha256(key.public_bytes(Encoding.DER, PublicFormat.SubjectPublicKeyInfo)).hexdigest(): key
+            for key in keys
+        }
 
     def list_required_ids(self, call: ReceiptCall) -> set[str]:
         """Return the ids of the erasures that `call` asks for, and that were durable before it was sent."""
@@ -93,14 +98,14 @@ class ReceiptChecker:
 
     def _has_valid_signature(self, call: ReceiptCall) -> bool:
         """Verify as "To verify without Expunge" in docs/guides/verify-a-receipt.md does."""
-        (public_key,), signed = self._public_keys, json.loads(call.document)
+        signed = json.loads(call.document)
         message = json.dumps(signed["receipt"], sort_keys=True, separators=(",", ":"), ensure_ascii=False)
         try:
+            public_key = self._public_keys[signed["receipt"]["key_fingerprint"]]
             public_key.verify(bytes.fromhex(signed["signature"]), message.encode())
-        except InvalidSignature:
+        except (KeyError, InvalidSignature):
             return False
-        key_bytes = public_key.public_bytes(Encoding.DER, PublicFormat.SubjectPublicKeyInfo)
-        return signed["receipt"]["key_fingerprint"] == hashlib.sha256(key_bytes).hexdigest()
+        return True
 
     def _check_part(self, call: ReceiptCall, part: ErasureReceipt) -> Iterator[str]:
         facts, selected_user_id = self._facts, call.request.user_id
