@@ -15,6 +15,7 @@ See journal/decisions/seed-discovery.md.
 
 import asyncio
 import dataclasses
+import logging
 from collections.abc import Collection, Mapping, Sequence
 from pathlib import Path
 from typing import NamedTuple
@@ -39,6 +40,8 @@ from expunge.storage.archive.records import create_archive_record
 from expunge.storage.archive.search import find_archive
 from expunge.transport.rpc import RpcPool, RpcServer
 from expunge.transport.secrets_file import watch_accepted_tokens
+
+logger = logging.getLogger(__name__)
 
 PEER_TIMEOUT_SECONDS = 1.0
 ARCHIVE_TIMEOUT_SECONDS = 5.0
@@ -226,10 +229,18 @@ async def resolve_restore_deployment(data_directory: Path, config_path: Path) ->
     deployment = resolve_node_deployment(data_directory, config_path, stored_name or "seed", options=options)
     seeds = list(map(format_address, list_seed_nodes(cluster)))
     async with deployment.create_internal_pool() as pool:
-        try:
-            nodes = list_answering_seeds(seeds, await _fetch_reports(pool, seeds, None))
-        except UnavailableError as error:
-            raise UnavailableError(f"{error}: make every node a seed, and start it with --restore") from error
+        reports = await _fetch_reports(pool, seeds, None)
+    try:
+        nodes = list_answering_seeds(seeds, reports)
+    except UnavailableError as error:
+        raise UnavailableError(f"{error}: make every node a seed, and start it with --restore") from error
+    known_names = {node.name for report in reports.values() for node in report.nodes}
+    if unread_names := sorted(known_names - {node.name for node in nodes}):
+        logger.warning(
+            "the restore does not read the disks of %s, which are no seeds. If they survive, add them to [cluster]"
+            " seeds, start them with --restore, and run `expunge restore --from-disks`",
+            unread_names,
+        )
     if stored_name not in (None, *(node.name for node in nodes)):
         raise InvalidInputError(f"{data_directory} belongs to the node {stored_name}, which is not among the seeds")
     return _apply_discovery(dataclasses.replace(deployment, node_name=stored_name or nodes[0].name), Discovery(nodes))

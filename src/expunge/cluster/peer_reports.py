@@ -40,11 +40,11 @@ def create_peer_report(deployment: Deployment, quorum: Quorum, is_running: bool)
 
 
 def merge_nodes(own_node: NodeConfig, nodes: Iterable[NodeConfig]) -> tuple[NodeConfig, ...]:
-    """Return `own_node`, and each of `nodes` whose name and address no earlier one has."""
+    """Return `own_node`, and each of `nodes` whose name and address no earlier one has, by name."""
     nodes_by_name: dict[str, NodeConfig] = {}
     addresses = set[str]()
     for node in (own_node, *nodes):
         if node.name not in nodes_by_name and format_address(node) not in addresses:
             nodes_by_name[node.name] = node
             addresses.add(format_address(node))
-    return tuple(nodes_by_name.values())
+    return tuple(node for _, node in sorted(nodes_by_name.items()))

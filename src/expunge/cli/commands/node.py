@@ -75,7 +75,7 @@ def run_node(
     json
         Print the URLs as JSON.
     """
-    options = NodeOptions(advertise_address or None, zone or None, listen_address or None)
+    options = NodeOptions(advertise_address, zone, listen_address)
     if compile_only:
         select_kernel_cache(data_directory)
         compile_deployment_kernels(resolve_node_deployment(data_directory, config, name, roles, moved, options))
