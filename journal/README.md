@@ -62,6 +62,7 @@ before the split into subpackages.
 - [Draining and automatic replacement](decisions/automatic-replacement.md)
 - [The stored placement](decisions/stored-placement.md)
 - [Joining by seeds](decisions/seed-discovery.md)
+- [The container image and the Helm chart](decisions/image-and-chart.md)
 
 ## Object storage
 

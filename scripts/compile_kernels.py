@@ -1,4 +1,4 @@
-"""Fills Numba's cache, so that parallel test workers and their clusters do not all compile the same kernels."""
+"""Fills Numba's cache with every kernel: in the container image, and before parallel tests would each compile them."""
 
 import importlib
 import re
