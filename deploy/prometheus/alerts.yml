@@ -97,6 +97,38 @@ groups:
         annotations:
           summary: Jobs keep failing on {{ $value }} shard(s).
 
+  # Every consumer reports its whole group's lag. ExpungeAllTargetsDown covers the loss of all consumers.
+  - name: expunge-consumer
+    rules:
+      # The cluster's deadline starts only at the receipt, so the user waits this long in addition.
+      - alert: ExpungeErasuresLagging
+        expr: max without (instance) (expunge_consumer_lag_seconds{kind="erasures"}) > 120
+        labels: { severity: critical }
+        annotations:
+          summary: An erasure may have waited in Kafka for {{ $value | humanizeDuration }}.
+
+      - alert: ExpungeRecordsLagging
+        expr: max without (instance) (expunge_consumer_lag_seconds{kind="records"}) > 900
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: A record may have waited in Kafka for {{ $value | humanizeDuration }}.
+
+      - alert: ExpungeErasuresDeadLettered
+        expr: sum without (instance) (increase(expunge_consumer_messages_total{kind="erasures", result="invalid"}[15m])) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: An erasure message was invalid, and has not been applied in full; read the dead-letter topic.
+
+      - alert: ExpungeRecordsDeadLettered
+        expr: |
+          sum without (instance, result) (rate(expunge_consumer_messages_total{kind="records", result="invalid"}[5m]))
+          / sum without (instance, result) (rate(expunge_consumer_messages_total{kind="records"}[5m])) > 0.01
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the record messages are invalid; read the dead-letter topic."
+
   - name: expunge-serving
     rules:
       - alert: ExpungeVotersBelowFloor

@@ -22,3 +22,8 @@ scrape_configs:
     tls_config: { ca_file: expunge-ca.pem }
     static_configs:
       - targets: ["a.example.com:8701", "b.example.com:8701", "c.example.com:8701"]
+
+  # With `expunge consume --metrics-host HOST --metrics-port 8790`:
+  # - job_name: expunge-consumer
+  #   static_configs:
+  #     - targets: ["consumer-a.example.com:8790", "consumer-b.example.com:8790"]

@@ -238,6 +238,38 @@ tests:
     promql_expr_test:
       - { expr: ALERTS, eval_time: 10m, exp_samples: [] }
 
+  - name: consumers that keep up, with a rebalance and a few invalid records
+    interval: 1m
+    input_series:
+      - { series: 'expunge_consumer_lag_seconds{instance="a", kind="erasures"}', values: 3 3 40 3x20 }
+      - { series: 'expunge_consumer_lag_seconds{instance="a", kind="records"}', values: 3 3 600 3x20 }
+      - { series: 'expunge_consumer_messages_total{instance="a", kind="erasures", result="invalid"}', values: 0x23 }
+      - { series: 'expunge_consumer_messages_total{instance="a", kind="records", result="invalid"}', values: 0+5x23 }
+      - { series: 'expunge_consumer_messages_total{instance="a", kind="records", result="accepted"}', values: 0+900x23 }
+    promql_expr_test:
+      - { expr: 'count_over_time(ALERTS{alertstate="firing"}[1h])', eval_time: 23m, exp_samples: [] }
+
+  - name: consumers that receive invalid messages, and fall behind
+    interval: 1m
+    input_series:
+      - { series: 'expunge_consumer_lag_seconds{instance="a", kind="erasures"}', values: 0+60x30 }
+      - { series: 'expunge_consumer_lag_seconds{instance="a", kind="records"}', values: 0+60x30 }
+      - { series: 'expunge_consumer_messages_total{instance="a", kind="erasures", result="invalid"}', values: 0 1x29 }
+      - { series: 'expunge_consumer_messages_total{instance="a", kind="records", result="invalid"}', values: 0+50x30 }
+      - { series: 'expunge_consumer_messages_total{instance="a", kind="records", result="accepted"}', values: 0+900x30 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 3m
+        exp_samples:
+          - { labels: '{alertname="ExpungeErasuresDeadLettered"}', value: 1 }
+          - { labels: '{alertname="ExpungeErasuresLagging"}', value: 1 }
+      - expr: *firing
+        eval_time: 25m
+        exp_samples:
+          - { labels: '{alertname="ExpungeErasuresLagging"}', value: 1 }
+          - { labels: '{alertname="ExpungeRecordsDeadLettered"}', value: 1 }
+          - { labels: '{alertname="ExpungeRecordsLagging"}', value: 1 }
+
   - name: a backup that is not repeated
     interval: 2m
     input_series:

@@ -28,6 +28,7 @@ COMMANDS = (
     ("init-certificates", "init_certificates", "Create a certificate authority and TLS certificates."),
     ("generate", "generate", "Write synthetic records."),
     ("import", "import_records", "Load records from Parquet, CSV, TSV or JSON Lines files."),
+    ("consume", "consume", "Read records and erasures from Kafka topics."),
     ("predict", "predict", "Print the scores of texts and the ensemble version."),
     ("score", "score", "Score each row of a file, and write the scores to another."),
     ("erase", "erase", "Erase users or records."),

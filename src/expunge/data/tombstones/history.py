@@ -15,14 +15,14 @@ def count_repeated_tombstones(index: TombstoneIndex, after_sequence: int, sequen
     It covers the erasures in (`after_sequence`, `sequence`].
     """
     counts: dict[str, int] = {}
-    for run_index, run in enumerate(index._runs):
+    for run_index, run in enumerate(index.runs):
         start, end = run.count_tombstones(after_sequence), run.count_tombstones(sequence)
         if start >= end:
             continue
         _, targets = get_targets(run.read_words(slice(start, end)))
         erasure_ids = _read_erasure_ids(run, np.arange(start, end))
         # A merge of two ledgers can list one erasure twice, so the ids are compared, and not the positions.
-        is_repeated = _find_first_erasure_ids(targets, index._runs[: run_index + 1]) != erasure_ids
+        is_repeated = _find_first_erasure_ids(targets, index.runs[: run_index + 1]) != erasure_ids
         erasure_indexes = run.read_origins(slice(start, end))["erasure_index"]
         indexes, repeated_counts = np.unique(erasure_indexes[is_repeated], return_counts=True)
         repeating_ids = map(bytes.decode, run.read_erasures(indexes)["id"].tolist())

@@ -1,0 +1,1 @@
+"""`expunge consume`: moves records and erasures from Kafka topics into a cluster."""

@@ -1,0 +1,75 @@
+"""The consumer's topics, and the configuration of its Kafka clients."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Literal
+
+from expunge.errors import InvalidInputError
+
+MessageKind = Literal["records", "erasures"]
+
+# Offsets are committed in the background, but only those that `TopicReader.store_offsets` has stored.
+_CONSUMER_PROPERTIES = {
+    "enable.auto.commit": "true",
+    "enable.auto.offset.store": "false",
+    "auto.offset.reset": "earliest",
+    "enable.partition.eof": "false",
+}
+_PRODUCER_PROPERTIES = {"acks": "all", "enable.idempotence": "true"}
+_RESERVED_NAMES = {*_CONSUMER_PROPERTIES, *_PRODUCER_PROPERTIES, "group.id", "request.required.acks"}
+# Both are shorter than librdkafka's 45 s and 300 s, because a partition without a consumer uses up the deadline.
+_SESSION_TIMEOUT_MILLISECONDS = 10_000
+_MAX_POLL_INTERVAL_MILLISECONDS = 60_000
+# librdkafka warns about each property of the other type of client.
+_WARNING_LOG_LEVEL, _ERROR_LOG_LEVEL = 4, 3
+
+
+@dataclass(frozen=True)
+class ConsumerSettings:
+    # Each kind that is consumed has at least one topic.
+    topics: Mapping[MessageKind, tuple[str, ...]]
+    dead_letter_topic: str
+    group: str
+    # Of librdkafka. They may hold passwords.
+    properties: Mapping[str, str] = field(repr=False)
+    # How long the brokers have to answer at the start.
+    timeout_seconds: float
+
+    def __post_init__(self) -> None:
+        names = [self.dead_letter_topic, *(name for names in self.topics.values() for name in names)]
+        if not self.topics:
+            raise InvalidInputError("give --records-topic, --erasures-topic or both")
+        if len(set(names)) < len(names):
+            raise InvalidInputError(f"each topic must be named once, the dead-letter topic included: {names}")
+        if not self.properties.get("bootstrap.servers"):
+            raise InvalidInputError("give --brokers, or bootstrap.servers in the file of --kafka-config")
+        if reserved_names := sorted(_RESERVED_NAMES.intersection(self.properties)):
+            raise InvalidInputError(f"--kafka-config must not set {', '.join(reserved_names)}: the consumer does")
+
+    def create_consumer_config(self, kind: MessageKind) -> dict[str, str | int]:
+        """Each kind has its own group, so that a rebalance of one does not pause the other."""
+        defaults: dict[str, str | int] = {
+            "auto.commit.interval.ms": 1000,
+            "max.poll.interval.ms": _MAX_POLL_INTERVAL_MILLISECONDS,
+            "log_level": _WARNING_LOG_LEVEL,
+        }
+        if self.properties.get("group.protocol") != "consumer":  # With that protocol, the brokers set it.
+            defaults["session.timeout.ms"] = _SESSION_TIMEOUT_MILLISECONDS
+        return {**defaults, **self.properties, **_CONSUMER_PROPERTIES, "group.id": f"{self.group}-{kind}"}
+
+    def create_producer_config(self) -> dict[str, str | int]:
+        return {"log_level": _ERROR_LOG_LEVEL, **self.properties, **_PRODUCER_PROPERTIES}
+
+
+def read_properties(path: Path) -> dict[str, str]:
+    """Read the lines `name=value` of `path`. An error quotes no line, since that may hold a password."""
+    properties = {}
+    for number, line in enumerate(path.read_text("utf-8-sig", "replace").splitlines(), 1):
+        name, separator, value = line.strip().partition("=")
+        if name.startswith("#") or not (name or separator):
+            continue
+        if not separator:
+            raise InvalidInputError(f"line {number} of {path} is not of the form name=value")
+        properties[name.strip()] = value.strip()
+    return properties
