@@ -294,12 +294,12 @@ def test_checker_finds_each_false_statement_of_a_receipt(run: Run) -> None:
         "scope, id_count or shards": replace(part, scope="records"),
         "unmatched_count": replace(part, unmatched_count=2),
         "matched_records": replace(part, matched_records=99),
-        "format_version": replace(part, matched_records=0),
         f"matched_records of shard {shard.index}": replace(part, shards=[replace(shard, matched_records=99)]),
         f"model_digest of shard {shard.index}": replace(part, shards=[replace(shard, model_digest="stale")]),
     }
     false_receipts = {name: replace(receipt, erasures=[false_part]) for name, false_part in false_parts.items()} | {
         "issued_at": replace(receipt, issued_at=receipt.issued_at - timedelta(minutes=1)),
+        "format_version": replace(receipt, format_version=1, erasures=[replace(part, matched_records=0)]),
         "user_id": replace(receipt, user_id="another"),
         "list of erasures": replace(receipt, erasures=[]),
         "purge_meaning": replace(receipt, purge_meaning="The S3 service confirmed a DELETE."),
