@@ -60,6 +60,7 @@ before the split into subpackages.
 - [Membership, and disks that leave](decisions/membership.md)
 - [Zones](decisions/zones.md)
 - [Draining and automatic replacement](decisions/automatic-replacement.md)
+- [Rolling upgrades](decisions/rolling-upgrades.md)
 - [The stored placement](decisions/stored-placement.md)
 - [Joining by seeds](decisions/seed-discovery.md)
 - [The container image and the Helm chart](decisions/image-and-chart.md)

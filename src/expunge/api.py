@@ -226,6 +226,8 @@ class NodeStatus(Struct, frozen=True):
     oldest_unwritten_seconds: float = 0
     # Changes when the node starts with an empty directory. A removal may state it as a precondition.
     disk_id: str = ""
+    # The version of its package, once it has reported.
+    release: str | None = None
 
 
 class WorkerStatus(Struct, frozen=True):
@@ -404,6 +406,8 @@ class ClusterStatus(Struct, frozen=True):
     retention: RetentionStatus | None = None
     # False while no predictor has switched to `version`, which then is no use as a version token.
     is_version_served: bool = True
+    # Decides which formats are written. `finalize-upgrade` raises it.
+    cluster_version: int = 1
 
 
 class ActivitySample(Struct, frozen=True):
@@ -445,6 +449,10 @@ class Readiness(Struct, frozen=True):
 
 class StopPermission(Struct, frozen=True):
     stoppable: bool
+
+
+class ClusterVersion(Struct, frozen=True):
+    cluster_version: int
 
 
 class RemovedNode(Struct, frozen=True):

@@ -15,7 +15,8 @@ from typing import Literal
 from msgspec import Struct
 
 from expunge.config import Config, DeviceType, EnsembleConfig, TrainingSpecification
-from expunge.errors import InvalidInputError, NotFoundError
+from expunge.errors import InvalidInputError, NotFoundError, OutdatedReleaseError
+from expunge.format_versions import MAX_CLUSTER_VERSION
 
 MAX_SHARD_COUNT = 4096
 # Every batch holds each record once for each ensemble.
@@ -56,6 +57,8 @@ class SlotResources(Struct, frozen=True, array_like=True):
     thread_count: int = 1
     # The ensembles whose model the slot has recently found missing, or different from the pin.
     refused_ensemble_ids: frozenset[int] = frozenset()
+    # That of the slot's build.
+    max_cluster_version: int = MAX_CLUSTER_VERSION
 
     def satisfies(self, required: "SlotResources") -> bool:
         """Every slot has a CPU."""
@@ -117,6 +120,12 @@ class Catalog(Struct, frozen=True, array_like=True):
     original_revision: int | None = None
     # The Unix time of the last creation, promotion or deletion. It never decreases within a history.
     changed_at: int = 0
+    # Decides which messages and formats may be used. Only `finalize-upgrade` raises it.
+    cluster_version: int = 1
+
+    def __post_init__(self) -> None:
+        # A process decodes the catalog before it leads, serves a version, ingests, sweeps or restores.
+        check_cluster_version(self.cluster_version, MAX_CLUSTER_VERSION)
 
     def get_precedence(self) -> tuple[int, int]:
         """Order catalogs by their last change. A restore does not make one newer than that of a later backup."""
@@ -132,6 +141,14 @@ class Catalog(Struct, frozen=True, array_like=True):
                 return ensemble
         names = ", ".join(ensemble.name for ensemble in self.ensembles)
         raise NotFoundError(f"the cluster has no such ensemble; its ensembles are: {names}")
+
+
+def check_cluster_version(cluster_version: int, max_cluster_version: int) -> None:
+    if cluster_version > max_cluster_version:
+        raise OutdatedReleaseError(
+            f"the cluster's upgrade to {cluster_version=} was finalized, and this release supports"
+            f" {max_cluster_version}: install the cluster's release"
+        )
 
 
 def create_default_catalog(specification: TrainingSpecification) -> Catalog:

@@ -565,6 +565,14 @@ class ProcessSettings(Struct, frozen=True, kw_only=True):
         return self.role
 
 
+def drop_unknown_keys(tables: dict[str, Any]) -> None:
+    """Make `tables`, a Config that a later release has encoded, decodable. The training specification stays strict."""
+    for table in msgspec.structs.fields(Config):
+        if not issubclass(table.type, SpecificationSection):
+            values = tables.get(table.name, {})
+            tables[table.name] = {key: values[key] for key in table.type.__struct_fields__ if key in values}
+
+
 def check_json_values(value: object, location: str) -> None:
     """Refuse the TOML values that JSON would replace with null or with a string."""
     if isinstance(value, Mapping):

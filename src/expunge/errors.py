@@ -201,6 +201,12 @@ class InvariantError(ExpungeError):
     code = "invariant_violated"
 
 
+class OutdatedReleaseError(InvariantError):
+    """The cluster's upgrade was finalized with a later release than that of this process."""
+
+    code = "outdated_release"
+
+
 class ForeignNodeError(InvariantError):
     """This node's specification or key is not the cluster's. The other nodes can serve the request."""
 

@@ -5,6 +5,7 @@ default needs no new version, provided that a reader which ignores it still beha
 the readers of old versions.
 """
 
+import functools
 from dataclasses import dataclass
 
 from expunge.errors import ExpungeError, InvariantError
@@ -25,8 +26,18 @@ class Format:
             )
 
 
-# The requests between processes. A process talks only to those of the same version.
+@functools.cache
+def get_release() -> str:
+    from importlib.metadata import version
+
+    return version("expunge")
+
+
+# A process talks only to those of the same version, so a change of this one would rule out a rolling upgrade.
 PROTOCOL_VERSION = 8
+# The highest `Catalog.cluster_version` that this build supports. A release raises it for a message or a format that
+# the previous release must not see, and uses those only from that version on (docs/internals/upgrades.md).
+MAX_CLUSTER_VERSION = 1
 
 # The leader's state in the metadata store. Version 4 has checksums of the log, and compresses large voter pages.
 # Version 5 has checksums of the served version, and records open ingests and unread disks.

@@ -6,6 +6,7 @@ from msgspec import field
 
 from expunge.catalog import Catalog, EnsembleDefinition, ModelFingerprint, PinRole, Routes, SlotResources
 from expunge.config import NodeConfig, Quorum, QuorumAction, TrainingSpecification
+from expunge.format_versions import MAX_CLUSTER_VERSION, get_release
 from expunge.formats import (
     Batch,
     BatchObject,
@@ -243,6 +244,7 @@ class PollVersion(Request["VersionUpdate"], frozen=True, kw_only=True):
     model_errors: tuple[tuple[int, str], ...] = ()
     # See `PollJobs`.
     nodes_digest: bytes = b""
+    max_cluster_version: int = MAX_CLUSTER_VERSION
 
 
 class ReleasePredictor(Request[None], frozen=True):
@@ -454,6 +456,9 @@ class PollSweep(Request[SweepView], frozen=True):
     certificate_expiry_time: float | None = None
     # Why the node keeps the previous content of a file of secrets or certificates.
     reload_error: str = ""
+
+    release: str = field(default_factory=get_release)
+    max_cluster_version: int = MAX_CLUSTER_VERSION
 
 
 # Gateways
@@ -691,6 +696,10 @@ class SetThresholds(Request[Catalog], frozen=True):
     name: str
     thresholds: tuple[tuple[str, float], ...]
     revision: int | None = None
+
+
+class FinalizeUpgrade(Request[Catalog], frozen=True):
+    """Raise `cluster_version` to the leader's highest. Raises ConflictError unless every process supports that."""
 
 
 class ReportModelCheck(Request[None], frozen=True):

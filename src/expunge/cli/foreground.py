@@ -7,6 +7,7 @@ from expunge.client.description import DESCRIPTION_FILE_NAME, ClusterDescription
 from expunge.cluster.deployment import Deployment
 from expunge.cluster.kernel_cache import select_kernel_cache
 from expunge.cluster.supervisor import run_deployment
+from expunge.cluster.upgrade import check_disk_catalogs
 from expunge.services.core_dumps import disable_core_dumps
 from expunge.storage.archive.records import create_archive_record, describe_location
 
@@ -45,6 +46,7 @@ def run_in_foreground(deployment: Deployment, as_json: bool) -> None:
         print_result(result, "\n".join(lines), as_json)
 
     configure_logging()
+    check_disk_catalogs(deployment)
     disable_core_dumps()  # etcd inherits it.
     select_kernel_cache(deployment.data_directory)  # A container may have no other writable directory.
     run_deployment(deployment, print_urls)

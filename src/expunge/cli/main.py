@@ -16,6 +16,7 @@ from expunge.cli.output import print_error
 from expunge.cluster.kernel_cache import select_kernel_cache
 from expunge.cluster.launcher import THREAD_COUNT_VARIABLES
 from expunge.errors import ExpungeError, InvalidInputError
+from expunge.format_versions import get_release
 
 # Command name, module in `expunge.cli.commands`, summary. A module is imported only when its command runs.
 COMMANDS = (
@@ -47,6 +48,7 @@ COMMANDS = (
     ("backup", "backup", "Write the records, models and ledger to a directory."),
     ("restore", "restore", "Rebuild a stopped cluster from its disks or a backup, and keep its erasures."),
     ("accept-recovery", "accept_recovery", "Print what the last recovery lost, and clear its health problem."),
+    ("finalize-upgrade", "finalize_upgrade", "Enable a new release's formats, which ends the time for a rollback."),
     ("drain", "drain", "Move a running node's copies and quorum seat to the other nodes."),
     ("remove-node", "remove_node", "Declare a node's disk destroyed."),
     ("quorum", "quorum", "Add or remove a member of the quorum, or resume it with one absent."),
@@ -54,17 +56,11 @@ COMMANDS = (
 USAGE_EXIT_STATUS = 2
 
 
-def get_package_version() -> str:
-    from importlib.metadata import version
-
-    return version("expunge")
-
-
 def create_app(arguments: Sequence[str]) -> App:
     app = App(
         name="expunge",
         help="Train and serve classifiers that forget a user's records exactly, without stopping predictions.",
-        version=get_package_version,
+        version=get_release,
         default_parameter=Parameter(negative=()),
         config=[check_integer_arguments, partial(check_id_arguments, arguments)],
         print_error=False,

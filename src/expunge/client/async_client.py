@@ -17,6 +17,7 @@ from expunge.api import (
     DEFER_ID_SEARCH_HEADER,
     AuditResult,
     ClusterStatus,
+    ClusterVersion,
     DeferredIdSearch,
     EnsembleList,
     EnsembleStatus,
@@ -634,6 +635,11 @@ class AsyncClient:
         """Return the report of the last recovery, and clear its health problem. None: there has been none."""
         reply = await self._gateways.call(HttpRequest("POST", "/v1/recovery/acceptance"))
         return decode_reply(reply, RecoveryAcceptance).report
+
+    async def finalize_upgrade(self) -> int:
+        """Enable the formats of the release that every node and worker runs, and return the cluster version."""
+        reply = await self._gateways.call(HttpRequest("POST", "/v1/upgrade/finalization"))
+        return decode_reply(reply, ClusterVersion).cluster_version
 
     async def remove_node(self, name: str) -> None:
         """Declare the disk of the node `name` destroyed."""

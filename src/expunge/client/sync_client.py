@@ -271,6 +271,7 @@ class Client:
     delete_ensemble = create_blocking_method(AsyncClient.delete_ensemble)
     accept_recovery = create_blocking_method(AsyncClient.accept_recovery)
     confirm_retention = create_blocking_method(AsyncClient.confirm_retention)
+    finalize_upgrade = create_blocking_method(AsyncClient.finalize_upgrade)
     remove_node = create_blocking_method(AsyncClient.remove_node)
     add_quorum_member = create_blocking_method(AsyncClient.add_quorum_member)
     remove_quorum_member = create_blocking_method(AsyncClient.remove_quorum_member)

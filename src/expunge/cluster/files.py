@@ -10,6 +10,7 @@ from typing import TypeVar
 
 import msgspec
 
+from expunge.config import drop_unknown_keys
 from expunge.errors import InvalidInputError
 from expunge.format_versions import Format
 from expunge.storage.disk.durability import replace_file
@@ -42,6 +43,8 @@ def read_versioned_json(path: Path, contents_type: type[Contents], file_format: 
     """Decode `path`. An unknown `format_version` raises InvalidInputError before the other fields are validated."""
     fields = msgspec.json.decode(path.read_bytes(), type=dict[str, object])
     file_format.check_version(fields.get("format_version"), path, InvalidInputError)
+    if isinstance(tables := fields.get("config"), dict):  # A later release may have written it, before a rollback.
+        drop_unknown_keys(tables)
     return msgspec.convert(fields, contents_type)
 
 

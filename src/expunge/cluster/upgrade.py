@@ -1,4 +1,4 @@
-"""An upgrade stops every node. This keeps that stop short, and refuses a node that starts before it is complete."""
+"""Keeps the restart of an upgrade short, and refuses to start a release that its cluster does not support."""
 
 import asyncio
 import logging
@@ -8,7 +8,9 @@ from expunge.cluster.defaults import PROBE_TIMEOUT_SECONDS, load_initial_config
 from expunge.cluster.deployment import Deployment
 from expunge.cluster.preparation import prepare_model
 from expunge.config import NodeConfig
-from expunge.errors import ExpungeError, InvalidInputError
+from expunge.errors import ExpungeError, InvalidInputError, OutdatedReleaseError
+from expunge.protocol import GetCatalog
+from expunge.services.store.catalog_copy import read_disk_catalog
 from expunge.transport.rpc import Ping
 
 logger = logging.getLogger(__name__)
@@ -28,10 +30,16 @@ def compile_deployment_kernels(deployment: Deployment) -> None:
             logger.warning("the node needs the configuration's plug-in unless its ensemble is deleted: %s", error)
 
 
-async def check_peer_protocols(deployment: Deployment) -> None:
-    """Raise InvalidInputError if another node runs another release.
+def check_disk_catalogs(deployment: Deployment) -> None:
+    """Raise OutdatedReleaseError if the data directory has seen a finalization that this release does not support."""
+    for node in deployment.config.cluster.nodes:
+        read_disk_catalog(str(deployment.data_directory / node.name))
 
-    The two could exchange no request, but they share etcd, where the newer one would take over the control state.
+
+async def check_peer_protocols(deployment: Deployment) -> None:
+    """Raise InvalidInputError if another node runs a release before 0.8.0, or OutdatedReleaseError by their catalog.
+
+    The former could exchange no request with this one, but they share etcd, where this one would take over the state.
     """
     cluster = deployment.config.cluster
     pool, refusing_names = deployment.create_internal_pool(), []
@@ -39,12 +47,15 @@ async def check_peer_protocols(deployment: Deployment) -> None:
     async def probe_node(node: NodeConfig) -> None:
         try:
             await pool.call(node.host, node.get_port("store"), Ping(), PROBE_TIMEOUT_SECONDS)
+            await pool.call(node.host, node.get_port("controller"), GetCatalog(), PROBE_TIMEOUT_SECONDS)
+        except OutdatedReleaseError:
+            raise
         except ExpungeError as error:
             if PROTOCOL_REFUSAL_TEXT in str(error):
                 refusing_names.append(node.name)
 
-    await asyncio.gather(*(probe_node(node) for node in cluster.nodes if node.name != deployment.node_name))
-    await pool.close()
+    async with pool:
+        await asyncio.gather(*(probe_node(node) for node in cluster.nodes if node.name != deployment.node_name))
     if refusing_names:
         raise InvalidInputError(
             f"the nodes {sorted(refusing_names)} run a release with another protocol: stop every node and worker, and"

@@ -178,6 +178,11 @@ class EnsembleManager:
             self.history.record_change(ensemble.name)
             self._update_ensemble(replace(ensemble, thresholds=request.thresholds))
 
+    def set_cluster_version(self, cluster_version: int) -> None:
+        catalog = self._shards.catalog
+        original_revision, _ = catalog.get_precedence()
+        self._change_catalog(replace(catalog, cluster_version=cluster_version), original_revision)
+
     def record_model_check(self, request: ReportModelCheck) -> None:
         ensemble = add_pin(self._get_ensemble(request.ensemble_id), "training", request.fingerprint)
         self._update_ensemble(replace(ensemble, check_error=request.error))

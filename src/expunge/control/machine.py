@@ -15,7 +15,7 @@ from typing import Any, NamedTuple
 import msgspec
 
 from expunge import protocol
-from expunge.catalog import Routes, get_ensemble_id
+from expunge.catalog import Routes, check_cluster_version, get_ensemble_id
 from expunge.config import Config, Quorum
 from expunge.control.ensembles import EnsembleManager
 from expunge.control.erasure.archive_progress import ArchiveProgress
@@ -26,6 +26,7 @@ from expunge.control.nodes.membership import Membership
 from expunge.control.nodes.replaced_volumes import ReplacedVolumeTracker
 from expunge.control.nodes.trainers import TrainerPool
 from expunge.control.nodes.unread_disks import UnreadDiskTracker
+from expunge.control.nodes.upgrades import SupportedVersions
 from expunge.control.retention import RetentionManager
 from expunge.control.scheduler import get_margin_seconds
 from expunge.control.scheduling.adoption import JobAdopter
@@ -277,6 +278,7 @@ class ControlMachine:
                 | protocol.DeleteEnsemble()
                 | protocol.UnpinEnsemble()
                 | protocol.SetThresholds()
+                | protocol.FinalizeUpgrade()
             ):
                 catalog = self.shards.catalog
                 self._change_ensembles(request)
@@ -305,6 +307,7 @@ class ControlMachine:
 
     def _handle_trainer_poll(self, request: protocol.PollJobs) -> None:
         """An unknown trainer gets no job before it has made its offers, since its slot may be in use."""
+        check_cluster_version(self.shards.catalog.cluster_version, request.resources.max_cluster_version)
         is_known = request.trainer_id in self.trainers.trainers
         if is_known or request.offers is not None:
             self.trainers.record_poll(request, self.now)
@@ -324,6 +327,11 @@ class ControlMachine:
                 self.ensembles.unpin_ensemble(request)
             case protocol.SetThresholds():
                 self.ensembles.set_thresholds(request)
+            case protocol.FinalizeUpgrade():
+                versions = SupportedVersions(self.membership, self.trainers, self.predictors)
+                if versions.highest_version > self.shards.catalog.cluster_version:
+                    versions.check_finalization()
+                    self.ensembles.set_cluster_version(versions.highest_version)
 
     def _commit_batch(self, request: protocol.CommitBatch, attempt: OpenIngestAttempt) -> int:
         if request.object is not None:

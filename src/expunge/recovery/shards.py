@@ -307,6 +307,7 @@ def _renumber_catalog(catalog: Catalog, catalogs: list[Catalog], first_number: i
         ensembles=tuple(ensembles),
         original_revision=original_revision or None,
         changed_at=max(item.changed_at for item in catalogs),
+        cluster_version=max(item.cluster_version for item in catalogs),
     )
 
 

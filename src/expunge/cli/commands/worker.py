@@ -6,6 +6,7 @@ import ipaddress
 import socket
 import tempfile
 from pathlib import Path
+from typing import Any
 
 import msgspec
 from msgspec.structs import replace
@@ -18,7 +19,7 @@ from expunge.client.gateways import Gateways
 from expunge.client.session import HttpRequest, HttpSession, decode_reply
 from expunge.cluster.resource_limits import count_usable_cpus
 from expunge.cluster.validation import check_plaintext_hosts
-from expunge.config import TrainingConfig
+from expunge.config import TrainingConfig, drop_unknown_keys
 from expunge.errors import InvalidInputError
 from expunge.format_versions import PROTOCOL_VERSION
 from expunge.models.context import resolve_gpu_id
@@ -152,6 +153,8 @@ async def _fetch_enrollment(address: ClusterAddress, request: EnrollmentRequest,
         gateways = Gateways(session, parse_urls(address.gateway_urls, "gateway_urls"), timeout_seconds)
         reply = await gateways.call(HttpRequest("POST", ENROLLMENT_PATH, msgspec.json.encode(request)))
         check_worker_protocol(decode_reply(reply, EnrollmentHeader).protocol_version, PROTOCOL_VERSION)
-        return decode_reply(reply, Enrollment)
+        fields = decode_reply(reply, dict[str, Any])
+        drop_unknown_keys(fields["config"])
+        return msgspec.convert(fields, Enrollment)
     finally:
         await session.close()

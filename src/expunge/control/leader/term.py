@@ -66,6 +66,7 @@ CATALOG_REQUEST_TYPES = (
     protocol.DeleteEnsemble,
     protocol.UnpinEnsemble,
     protocol.SetThresholds,
+    protocol.FinalizeUpgrade,
 )
 # The type of the event that confirms each type of ledger command.
 _CONFIRMATION_TYPES: dict[type[Command], type[Event]] = {

@@ -67,6 +67,8 @@ PROBLEM_SEVERITIES: dict[str, Severity] = {
     "zones_incomplete": "notice",
     "volume_returned": "notice",
     "node_draining": "notice",
+    "upgrade_in_progress": "notice",
+    "upgrade_unfinalized": "notice",
     "quorum_changing": "notice",
     "no_records": "notice",
     "first_training": "notice",

@@ -21,6 +21,7 @@ from expunge.control.erasure.wave import WaveCounters
 from expunge.control.machine import ControlMachine
 from expunge.control.nodes.membership import MemberRecord
 from expunge.control.nodes.slow_nodes import list_slow_disks
+from expunge.control.nodes.upgrades import SupportedVersions
 from expunge.control.replicas import REPLICA_COUNT
 from expunge.control.scheduler import get_job_priority, get_max_retrain_seconds, get_train_attempt
 from expunge.control.scheduling.retrain_estimate import (
@@ -87,6 +88,7 @@ def create_status(
         busy_trainer_slots=machine.trainers.count_busy_slots(),
         ensembles=[create_ensemble_status(machine, item) for item in catalog.ensembles],
         retention=machine.retention.create_status(machine.unix_time),
+        cluster_version=catalog.cluster_version,
         **_get_ensemble_fields(machine, catalog.get_ensemble(None)),
     )
     leader_problems = [*_list_leader_problems(machine), *driver_problems]
@@ -125,6 +127,17 @@ def _list_serving_problems(machine: ControlMachine) -> Iterator[Problem]:
             "version_not_loaded",
             f"Most predictors have loaded no new version for {waited_seconds:.0f} s, so erasures and new records wait"
             f" for version {activation.committed_version}. Predictions continue.",
+        )
+
+
+def _list_upgrade_problems(machine: ControlMachine) -> Iterator[Problem]:
+    versions = SupportedVersions(machine.membership, machine.trainers, machine.predictors)
+    if names := versions.list_outdated_names():
+        yield create_problem("upgrade_in_progress", f"An earlier release still runs on {', '.join(names)}.")
+    elif versions.highest_version > machine.shards.catalog.cluster_version:
+        yield create_problem(
+            "upgrade_unfinalized",
+            "The upgrade can still be rolled back, and its new formats are off. Run `expunge finalize-upgrade`.",
         )
 
 
@@ -180,6 +193,7 @@ def _list_leader_problems(machine: ControlMachine) -> Iterator[Problem]:
     """Yield the problems that no field of the status implies."""
     yield from _list_serving_problems(machine)
     yield from list_ensemble_problems(machine)
+    yield from _list_upgrade_problems(machine)
     if recovery := machine.recovery.get_unseen_report():
         yield create_problem(
             "recovery_unaccepted",
@@ -366,6 +380,7 @@ def _list_nodes(machine: ControlMachine) -> list[NodeStatus]:
                 is_disk_full=report.is_disk_full,
                 oldest_unwritten_seconds=report.oldest_unwritten_seconds,
                 has_reported=True,
+                release=report.release,
             )
         if name in uncounted_names:
             node = replace(node, missing_copy_count=max(1, node.missing_copy_count))

@@ -165,6 +165,7 @@ class CoreRoutes:
             Endpoint(
                 "POST", "/v1/recovery/acceptance", "admin", self.accept_recovery, Contract(api.RecoveryAcceptance)
             ),
+            Endpoint("POST", "/v1/upgrade/finalization", "admin", self.finalize_upgrade, Contract(api.ClusterVersion)),
             *EnsembleRoutes(self._context).list_endpoints(),
             *QuorumRoutes(self._context).list_endpoints(),
             *SecretsRoutes(self._context).list_endpoints(),
@@ -298,6 +299,11 @@ class CoreRoutes:
         """Return the report of the last recovery, and clear its health problem."""
         acceptance = await self._context.submit_change(request, protocol.AcceptRecovery())
         return Response(acceptance, media_type="application/json")
+
+    async def finalize_upgrade(self, request: Request) -> Response:
+        """Enable the formats of the release that every node and worker runs. No rollback is possible afterwards."""
+        catalog = await self._context.submit_change(request, protocol.FinalizeUpgrade())
+        return create_json_response(api.ClusterVersion(catalog.cluster_version))
 
     async def remove_node(self, request: Request) -> Response:
         """Declare a node's disk destroyed."""

@@ -8,9 +8,10 @@ from starlette.requests import Request
 from starlette.responses import Response
 
 from expunge.api import PredictorList
+from expunge.catalog import check_cluster_version
 from expunge.config import ClusterConfig
 from expunge.data.tombstones.keys import derive_key, derive_training_keys
-from expunge.errors import UnavailableError
+from expunge.errors import InvalidInputError, OutdatedReleaseError, UnavailableError
 from expunge.format_versions import PROTOCOL_VERSION
 from expunge.services.gateway.context import GatewayContext
 from expunge.services.gateway.http import Endpoint, create_json_response, decode_body, read_body
@@ -61,6 +62,10 @@ class WorkerRoutes:
         settings = self._settings
         with contextlib.suppress(UnavailableError):  # A worker's predictors can start without a leader.
             await self._context.fetch_catalog(CATALOG_TIMEOUT_SECONDS)
+        try:
+            check_cluster_version(self._context.catalog.cluster_version, body.max_cluster_version)
+        except OutdatedReleaseError as error:
+            raise InvalidInputError(str(error)) from error
         cluster = ClusterConfig(tuple(self._context.nodes), allow_plaintext=settings.config.cluster.allow_plaintext)
         enrollment = Enrollment(
             protocol_version=PROTOCOL_VERSION,

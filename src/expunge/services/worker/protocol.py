@@ -11,6 +11,7 @@ from expunge.catalog import EnsembleDefinition
 from expunge.config import Config
 from expunge.control.quorum.grantor import LeaseReply, RenewLease
 from expunge.errors import InvalidInputError
+from expunge.format_versions import MAX_CLUSTER_VERSION
 from expunge.formats import ByteRange, ClusterIdentity, ObjectReference
 from expunge.protocol import Request
 from expunge.services.authorization import TokenDigests
@@ -25,6 +26,7 @@ class EnrollmentRequest(Struct, frozen=True):
     has_trainers: bool = True
     # The address or DNS name of the worker's predictors, if it runs any.
     predictor_host: Annotated[str, Meta(pattern=r"^[A-Za-z0-9._:-]{1,253}$")] | None = None
+    max_cluster_version: int = MAX_CLUSTER_VERSION
 
 
 class EnrollmentHeader(Struct, frozen=True, kw_only=True):
