@@ -1,6 +1,7 @@
 """Build a fine-tuned model with two labels beside `subword` on real text, promote it, and erase waves of users.
 
-One wave has a killed node and a killed worker. The others are timed against the same training in a plain process pool.
+One wave has a killed node and a killed worker. The others are timed against the same training in a plain process pool,
+and with --peft-epoch-counts against Hugging Face with PEFT in that pool.
 Exits 1 if a prediction fails, a promise breaks, or the weights differ from those of the pool or of a new cluster.
 """
 
@@ -31,14 +32,17 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 
 from benchmarks.harness import checks
 from benchmarks.harness.output import print_progress, print_result
+from benchmarks.harness.real_text import read_dataset
 from benchmarks.harness.sdk_load import SdkLoad
 from expunge import Client
 from expunge.cluster.launcher import THREAD_COUNT_VARIABLES
+from expunge.cluster.role_process import TRAINER_NICENESS
 from expunge.cluster.temporary import EXPUNGE_COMMAND, TemporaryCluster
 from expunge.config import EnsembleConfig, TrainingSpecification
 from expunge.data.records.placement import compute_shard_indexes, compute_slice_indexes, group_rows
 from expunge.data.records.schema import validate_records
-from expunge.models.base import Weights, fold_weights, pack_texts
+from expunge.models.base import UNKNOWN_LABEL, Weights, fold_weights, pack_texts
+from expunge.models.bases import find_base_directory
 from expunge.models.ensemble import create_ensemble
 from expunge.models.metrics import compute_metrics
 from expunge.models.registry import load_model
@@ -55,24 +59,41 @@ RESUMPTION_SECONDS = 10
 # Of the records, this share has no value for the second label.
 UNKNOWN_SHARE = 0.2
 COST_BLOCK_TEXT_COUNT = 256
+PEFT_RECIPE = {"learning_rate": 2e-3, "lora_rank": 16}
 
 
-def read_records(directory: Path, seed: int) -> list[dict[str, Any]]:
-    """Return Davidson's tweets in random order, each from its own user."""
+def read_records(directory: Path, seed: int, adds_jigsaw: bool) -> list[dict[str, Any]]:
+    """Return Davidson's tweets in random order, each from its own user. Jigsaw's comments have no label `hate`."""
     options = pyarrow.csv.ParseOptions(newlines_in_values=True)
     rows = pyarrow.csv.read_csv(directory / "labeled_data.csv", parse_options=options).to_pylist()
     generator = np.random.default_rng(seed)
+    items = [
+        (row["tweet"], int(row["class"] == 0), None if generator.random() < UNKNOWN_SHARE else int(row["class"] <= 1))
+        for row in rows
+    ]
+    if adds_jigsaw:
+        items += [(row["text"], None, row["label"]) for row in read_dataset("jigsaw", directory).to_pylist()]
     return [
         {
             "user_id": f"u{index}",
-            "text": rows[index]["tweet"],
-            "labels": {
-                "hate": int(rows[index]["class"] == 0),
-                "offensive": None if generator.random() < UNKNOWN_SHARE else int(rows[index]["class"] <= 1),
-            },
+            "text": items[index][0],
+            "labels": dict(zip(LABEL_NAMES, items[index][1:], strict=True)),
         }
-        for index in generator.permutation(len(rows)).tolist()
+        for index in generator.permutation(len(items)).tolist()
     ]
+
+
+def list_labels(records: list[dict[str, Any]]) -> np.ndarray:
+    """Return one column for each of LABEL_NAMES."""
+    labels = np.array([[record["labels"][name] for name in LABEL_NAMES] for record in records], float)
+    return np.nan_to_num(labels, nan=UNKNOWN_LABEL).astype(np.int8)
+
+
+def compute_precisions(records: list[dict[str, Any]], scores: np.ndarray) -> dict[str, float]:
+    return {
+        name: round(compute_metrics(labels[labels >= 0], column[labels >= 0]).average_precision, 3)
+        for name, labels, column in zip(LABEL_NAMES, list_labels(records).T, scores.T, strict=True)
+    }
 
 
 def split_texts(texts: list[str], size: int) -> list[list[str]]:
@@ -93,8 +114,9 @@ def select_wave(records: list[dict[str, Any]], ensemble: EnsembleConfig, user_co
 
 
 def start_pool_process(specification: TrainingSpecification, table: pa.Table) -> None:
-    """Load the model once, and warm it up, as a slot does before its first job."""
+    """Load the model once, and warm it up, as a slot does before its first job. It gets a slot's priority too."""
     global pool_model
+    os.setpriority(os.PRIO_PROCESS, 0, TRAINER_NICENESS)
     pool_model = load_model(specification)
     train_records(table, specification, pool_model)
 
@@ -102,6 +124,30 @@ def start_pool_process(specification: TrainingSpecification, table: pa.Table) ->
 def train_shard(specification: TrainingSpecification, table: pa.Table) -> tuple[dict[int, Weights], float]:
     start_seconds = time.process_time()
     return train_records(table, specification, pool_model), time.process_time() - start_seconds
+
+
+def start_peft_process(specification: TrainingSpecification, barrier: Any) -> None:
+    """Each process loads the base before the clock starts."""
+    from benchmarks.peers.hugging_face import Classifier, Recipe
+
+    global pool_model
+    base_directory, recipe = find_base_directory(specification.model), Recipe(**PEFT_RECIPE)
+    pool_model = Classifier(base_directory, recipe, specification.ensemble.seed, len(LABEL_NAMES))
+    os.setpriority(os.PRIO_PROCESS, 0, TRAINER_NICENESS)
+    barrier.wait()
+
+
+def train_peft_shard(epoch_count: int, records: list[dict[str, Any]]) -> dict[str, np.ndarray]:
+    from benchmarks.peers.hugging_face import Recipe, train_adapters
+
+    texts, recipe = [record["text"] for record in records], Recipe(**PEFT_RECIPE, epoch_count=epoch_count)
+    return train_adapters(pool_model, texts, list_labels(records), recipe, 0)
+
+
+def score_peft_shards(shards: list[dict[str, np.ndarray]], texts: list[str]) -> np.ndarray:
+    from benchmarks.peers.hugging_face import Recipe, compute_logits, merge_shards
+
+    return compute_logits(merge_shards(pool_model, Recipe(**PEFT_RECIPE), shards), texts)
 
 
 def measure_cpu_seconds(cluster: TemporaryCluster) -> Counter[str]:
@@ -151,7 +197,7 @@ def run_worker(cluster: TemporaryCluster, directory: Path) -> Iterator[ProcessGr
 
 class NeuralRun:
     def __init__(self, arguments: argparse.Namespace, cluster: TemporaryCluster, client: Client) -> None:
-        records = read_records(arguments.directory, arguments.seed)
+        records = read_records(arguments.directory, arguments.seed, arguments.adds_jigsaw)
         self.held_out, self.records = records[: arguments.held_out], records[arguments.held_out :][: arguments.records]
         self.texts = [record["text"] for record in self.held_out]
         self.arguments, self.cluster, self.client = arguments, cluster, client
@@ -179,12 +225,8 @@ class NeuralRun:
         results: dict[str, dict[str, float]] = {}
         for ensemble_name in ("default", ENSEMBLE_NAME):
             predictions = [self.client.predict(batch, ensemble=ensemble_name) for batch in split_texts(self.texts, 50)]
-            for name in LABEL_NAMES:
-                scores = np.concatenate([prediction.outputs[name].scores for prediction in predictions])
-                labels = np.array([record["labels"][name] for record in self.held_out], float)
-                is_known = ~np.isnan(labels)
-                precision = compute_metrics(labels[is_known].astype(np.int8), scores[is_known]).average_precision
-                results.setdefault(ensemble_name, {})[name] = round(precision, 3)
+            scores = [np.concatenate([item.outputs[name].scores for item in predictions]) for name in LABEL_NAMES]
+            results[ensemble_name] = compute_precisions(self.held_out, np.transpose(scores))
         return results
 
     def erase_wave(self, inject_faults: Callable[[], None] = lambda: None) -> dict[str, Any]:
@@ -243,6 +285,21 @@ class NeuralRun:
         self.voters = {index: weights for voters, _ in results for index, weights in voters.items()}
         self.check_digests(self.client, "the cluster")
         return {"seconds": round(seconds, 2), "cpu_seconds": round(sum(item for _, item in results), 1)}
+
+    def train_with_peft(self, process_count: int, epoch_count: int) -> dict[str, Any]:
+        """Time the retrain of the same shards, without merging them, while the cluster is paused."""
+        ensemble, context = self.specification.ensemble, multiprocessing.get_context("spawn")
+        groups = group_rows(compute_shard_indexes(create_table(self.records, ensemble)["user_id"], ensemble))
+        shards = [[self.records[row] for row in rows] for _, rows in groups]
+        barrier = context.Barrier(process_count + 1, timeout=TIMEOUT_SECONDS)
+        with context.Pool(process_count, start_peft_process, (self.specification, barrier)) as pool:
+            barrier.wait()
+            with self.pause_cluster():
+                start_time = time.monotonic()
+                results = pool.map(functools.partial(train_peft_shard, epoch_count), shards, 1)
+                seconds = time.monotonic() - start_time
+            precisions = compute_precisions(self.held_out, pool.apply(score_peft_shards, (results, self.texts)))
+        return {"seconds": round(seconds, 1), "average_precision": precisions}
 
     def check_digests(self, client: Client, description: str) -> None:
         shards = client.wait_until_settled(TIMEOUT_SECONDS).shards
@@ -354,21 +411,28 @@ def run_benchmark(arguments: argparse.Namespace, directory: Path) -> dict[str, A
                 wave, plain = run.erase_wave(), run.train_in_pool(pool)
                 ratio = round(wave["seconds"] / plain["seconds"], 2)
                 record_result(f"wave_{index}", {"cluster": wave, "pool": plain, "ratio": ratio})
-            record_result("wave_with_faults_seconds", run.erase_wave_with_faults(directory))
-            run.train_in_pool(pool, is_timed=False)
+            for epoch_count in arguments.peft_epoch_counts:
+                record_result(f"peft_with_{epoch_count=}", run.train_with_peft(process_count, epoch_count))
+            if not arguments.only_timings:
+                record_result("wave_with_faults_seconds", run.erase_wave_with_faults(directory))
+                run.train_in_pool(pool, is_timed=False)
         client.wait_until_built(ENSEMBLE_NAME, TIMEOUT_SECONDS)  # The killed node's predictor has loaded it again.
         run.check_settled_cluster()
         for batch_size, caller_count in ((1, 1), (1, 32), (32, 1)) if arguments.repeats else ():
             cost = run.measure_prediction_cost(batch_size, caller_count)
             record_result(f"prediction_cost_with_{batch_size=}_{caller_count=}", cost)
         record_result("predictions", run.check_history())
-    check_new_cluster(run, directory / "new-cluster")
+    if not arguments.only_timings:
+        check_new_cluster(run, directory / "new-cluster")
     return result | {"violations": run.violations}
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=Path, help="has labeled_data.csv of Davidson et al.")
+    parser.add_argument("--adds-jigsaw", action="store_true", help="from the file that real_accuracy.py reads")
+    parser.add_argument("--peft-epoch-counts", type=int, nargs="*", default=[])
+    parser.add_argument("--only-timings", action="store_true", help="omit the faults and the new cluster")
     parser.add_argument("--model", default="transformer")
     parser.add_argument("--base", default="sentence-transformers/all-MiniLM-L6-v2")
     parser.add_argument("--options", type=json.loads, default={}, help="further [model.options], as JSON")

@@ -6,7 +6,6 @@ records. Exits 1 if `transformer` is not above `subword`, or below 0.97 of the f
 """
 
 import argparse
-import copy
 import itertools
 import json
 import multiprocessing
@@ -51,21 +50,19 @@ def measure_peer(system: str, split: Split, seed: int, arguments: argparse.Names
     """PEFT's shards start from the same weights, and the mean of their merged weights is scored."""
     import torch
 
-    from benchmarks.peers.hugging_face import Classifier, Recipe, compute_logits, train_classifier
+    from benchmarks.peers.hugging_face import Classifier, Recipe, compute_logits, merge_shards, train_adapters
 
     torch.set_num_threads(1)
     texts, labels = split.training["text"].to_pylist(), split.training["label"].to_numpy()
     shard_count, results = arguments.shard_count if system == "peft" else 1, []
     for learning_rate in arguments.learning_rates or LEARNING_RATES[system]:
         recipe = Recipe(learning_rate, arguments.epoch_count, 16 if system == "peft" else 0, groups_by_length=True)
-        initial_model, sums = Classifier(arguments.base_directory, recipe, seed).to(arguments.device), {}
-        for shard_index in range(shard_count):
-            model = copy.deepcopy(initial_model)
-            train_classifier(model, texts[shard_index::shard_count], labels[shard_index::shard_count], recipe, seed)
-            if recipe.lora_rank:
-                model.encoder = model.encoder.merge_and_unload()
-            sums = {name: sums.get(name, 0) + value / shard_count for name, value in model.state_dict().items()}
-        model.load_state_dict(sums)
+        initial_model = Classifier(arguments.base_directory, recipe, seed).to(arguments.device)
+        shards = [
+            train_adapters(initial_model, texts[index::shard_count], labels[index::shard_count], recipe, seed)
+            for index in range(shard_count)
+        ]
+        model = merge_shards(initial_model, recipe, shards)
         scored = [(table["label"].to_numpy(), compute_logits(model, table["text"].to_pylist())) for table in split[1:]]
         results.append([compute_metrics(*pair).average_precision for pair in scored])
     return max(results)[1]

@@ -1,5 +1,6 @@
 """A plain Hugging Face fine-tune of a pretrained encoder, whole or with PEFT's LoRA, under a head on the mean token."""
 
+import copy
 from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple
@@ -24,12 +25,12 @@ class Recipe(NamedTuple):
 
 
 class Classifier(torch.nn.Module):
-    def __init__(self, base_directory: Path, recipe: Recipe, seed: int) -> None:
+    def __init__(self, base_directory: Path, recipe: Recipe, seed: int, label_count: int = 1) -> None:
         super().__init__()
         torch.manual_seed(seed)
         self.tokenizer = transformers.AutoTokenizer.from_pretrained(base_directory)
         self.encoder = transformers.AutoModel.from_pretrained(base_directory)
-        self.head = torch.nn.Linear(self.encoder.config.hidden_size, 1)
+        self.head = torch.nn.Linear(self.encoder.config.hidden_size, label_count)
         if recipe.lora_rank:
             import peft
 
@@ -42,7 +43,7 @@ class Classifier(torch.nn.Module):
         token_ids, mask = (torch.tensor(tokens[name], device=device) for name in ("input_ids", "attention_mask"))
         with torch.autocast("cuda", torch.bfloat16, enabled=device.type == "cuda"):
             hidden = self.encoder(input_ids=token_ids, attention_mask=mask).last_hidden_state
-        return self.head((hidden * mask[..., None]).sum(1) / mask.sum(1, keepdim=True))[:, 0]
+        return self.head((hidden * mask[..., None]).sum(1) / mask.sum(1, keepdim=True)).squeeze(1)
 
 
 def _list_batches(lengths: np.ndarray, recipe: Recipe, generator: np.random.Generator) -> list[np.ndarray]:
@@ -55,7 +56,7 @@ def _list_batches(lengths: np.ndarray, recipe: Recipe, generator: np.random.Gene
 
 
 def train_classifier(model: Classifier, texts: list[str], labels: np.ndarray, recipe: Recipe, seed: int) -> None:
-    """Use fused AdamW, with a warm-up and a linear decay."""
+    """Use fused AdamW, with a warm-up and a linear decay. A label of -1 is unknown."""
     generator = np.random.default_rng(seed)
     lengths = np.array(model.tokenizer(texts, truncation=True, max_length=MAX_TOKEN_COUNT, return_length=True).length)
     batches = [batch for _ in range(recipe.epoch_count) for batch in _list_batches(lengths, recipe, generator)]
@@ -66,7 +67,7 @@ def train_classifier(model: Classifier, texts: list[str], labels: np.ndarray, re
     for batch in batches:
         logits = model([texts[index] for index in batch])
         targets = torch.tensor(labels[batch], dtype=torch.float32, device=logits.device)
-        torch.nn.functional.binary_cross_entropy_with_logits(logits, targets).backward()
+        torch.nn.functional.binary_cross_entropy_with_logits(logits, targets, targets >= 0).backward()
         optimizer.step()
         schedule.step()
         optimizer.zero_grad()
@@ -75,7 +76,27 @@ def train_classifier(model: Classifier, texts: list[str], labels: np.ndarray, re
 @torch.inference_mode()
 def compute_logits(model: Classifier, texts: Sequence[str]) -> np.ndarray:
     model.eval()
-    order, logits = np.argsort(list(map(len, texts))), np.zeros(len(texts))
-    for batch in np.split(order, range(64, len(order), 64)):
-        logits[batch] = model([texts[index] for index in batch]).cpu().numpy()
-    return logits
+    order = np.argsort(list(map(len, texts)))
+    parts = [model([texts[index] for index in batch]) for batch in np.split(order, range(64, len(order), 64))]
+    return torch.cat(parts).double().cpu().numpy()[np.argsort(order)]
+
+
+def train_adapters(
+    initial_model: Classifier, texts: list[str], labels: np.ndarray, recipe: Recipe, seed: int
+) -> dict[str, np.ndarray]:
+    """Train a copy on one shard, and return the parameters that have changed."""
+    train_classifier(model := copy.deepcopy(initial_model), texts, labels, recipe, seed)
+    return {name: value.detach().cpu().numpy() for name, value in model.named_parameters() if value.requires_grad}
+
+
+def merge_shards(initial_model: Classifier, recipe: Recipe, shards: Sequence[dict[str, np.ndarray]]) -> Classifier:
+    """Return the mean of the results of `train_adapters`, each merged into the base."""
+    sums = {}
+    for parameters in shards:
+        model = copy.deepcopy(initial_model)
+        model.load_state_dict({name: torch.tensor(value) for name, value in parameters.items()}, strict=False)
+        if recipe.lora_rank:
+            model.encoder = model.encoder.merge_and_unload()
+        sums = {name: sums.get(name, 0) + value / len(shards) for name, value in model.state_dict().items()}
+    model.load_state_dict(sums)
+    return model
