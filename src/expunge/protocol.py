@@ -459,6 +459,8 @@ class PollSweep(Request[SweepView], frozen=True):
 
     release: str = field(default_factory=get_release)
     max_cluster_version: int = MAX_CLUSTER_VERSION
+    # The store will soon refuse batches, and the compaction of those that it holds would make room.
+    needs_compaction: bool = False
 
 
 # Gateways
