@@ -161,7 +161,6 @@ PROFILES = {
         ingest_rate=15_000,
         individual_rate=3.5,
         driver_count=12,
-        import_round_tables=170,
         connections=2304,
         load_threads=3,
     ),

@@ -24,3 +24,19 @@ At 4,096 shards that is 16 times fewer ranges, and each trainer's indexes fall f
 
 The client holds 8 requests' worth of records at 4,096 shards, or 512 MB, and 128 MB at 1,024. Sending each range when it is full would send 16 requests at once and then none, and the leader would take each pause for the end
 of the import. So the fullest range is sent whenever the buffer is at its limit, which staggers them. A client that calls `ingest_arrow` itself still makes batches of all shards.
+
+## Space
+
+| Option | Verdict |
+|---|---|
+| Refuse bulk requests from a number of batches on | The disks' size decides, not the count. Rounds that space does not need would rewrite the segments for nothing. |
+| React to a store's `disk_full` | Live records are refused by then too, third copies are missing, and the status raises an alert. It remains as one retry, for a report that comes late. |
+| **A store reports that it is nearly out of room, and the leader pauses the import** | Chosen. |
+
+A store reports this once its batches have 8/9 of their room. While most stores do, the leader marks all batches for rewrite jobs, which have the first rank and no limit, and refuses bulk attempts. A gateway keeps the
+body for 15 s before its 429, which the SDK follows for as long as it takes. Rewrites, and not train jobs, so that a slow model does not train between the rounds. One small disk pauses nothing, because writes go to the next node.
+
+Bulk batches also no longer count toward the 1,024 from which the older half is compacted. So `production` should compact nothing before it trains, and `large` on 24 GB once, near its end. **Neither has run on separate machines.**
+`tests/cluster/test_import_space.py` imports 123 MB into room for 74 MB of batches.
+
+The 339 failed jobs were reads that timed out behind 35 GB of indexes from one store. I changed nothing in the transport for them.

@@ -2,7 +2,7 @@
 
 import asyncio
 from types import SimpleNamespace
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, call
 
 import pyarrow as pa
 import pytest
@@ -10,11 +10,14 @@ import pytest
 from expunge.config import EnsembleConfig
 from expunge.errors import OverloadedError
 from expunge.protocol import OpenIngest
+from expunge.services.gateway import ingest
 from expunge.services.gateway.ingest import Ingestor
 
 
 @pytest.mark.parametrize(("row_count", "expected_is_bulk"), [(10, False), (2000, False), (20_000, True)])
-async def test_arrow_body_is_bulk_only_if_large(row_count, expected_is_bulk):
+async def test_arrow_body_is_bulk_only_if_large(monkeypatch, row_count, expected_is_bulk):
+    """A bulk body also waits at the gateway before its 429."""
+    monkeypatch.setattr(ingest, "BULK_WAIT_SECONDS", 0)
     table = pa.table({"user_id": ["ann"] * row_count, "text": ["word " * 20] * row_count, "label": [1] * row_count})
     sink = pa.BufferOutputStream()
     with pa.ipc.new_stream(sink, table.schema) as writer:
@@ -25,4 +28,5 @@ async def test_arrow_body_is_bulk_only_if_large(row_count, expected_is_bulk):
     with pytest.raises(OverloadedError):
         await ingestor.ingest_arrow(sink.getvalue().to_pybytes(), AsyncMock())
     task.cancel()
-    leader.call.assert_awaited_once_with(OpenIngest(expected_is_bulk))
+    expected_count = 1 + expected_is_bulk * ingest.MAX_BULK_WAIT_COUNT
+    assert leader.call.await_args_list == [call(OpenIngest(expected_is_bulk))] * expected_count

@@ -7,7 +7,7 @@ memory: without them, as after a change of leader, a batch may hold any user.
 """
 
 import math
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 
 from expunge.control.state.entities import BATCH_PREFIX, BatchRecord, Shard, UncompactedBatch, get_batch_key
@@ -16,13 +16,17 @@ from expunge.control.state.write_batch import WriteBatch, load_values
 from expunge.data.tombstones.sealing import RouteCipher
 from expunge.errors import AttemptClosedError, OverloadedError
 from expunge.formats import TOMBSTONE_BYTES, Batch, BatchObject, LedgerEntry
-from expunge.protocol import CommitBatch
+from expunge.protocol import CommitBatch, PollSweep
 
 # The limit of the batches that the promoted ensemble has yet to compact, and that of all batches.
 MAX_UNCOMPACTED_BATCHES = 4096
 MAX_TOTAL_BATCHES = 4 * MAX_UNCOMPACTED_BATCHES
 # A shard with this many batches gets a rewrite job.
 MAX_SHARD_BATCHES = 512
+# After a compaction for space, the stores have this long to delete its batches before another one starts.
+BATCH_DELETION_SECONDS = 10
+# A refused import asks again within this time, so it has not paused.
+BULK_RETRY_SECONDS = 3
 MAX_OPEN_ATTEMPTS = 1024
 ATTEMPT_TIMEOUT_SECONDS = 30
 # An importer that sends at least this fast never appears to have paused.
@@ -68,6 +72,10 @@ class IngestTracker:
         # Until then, another batch of the current bulk import is to be expected.
         self.bulk_end_time = -math.inf
         self._next_batch_time = -math.inf
+        self._bulk_batch_count = 0
+        # The batches through this number are compacted to make room. A refusal last found some left at this time.
+        self._last_compacting_number = 0
+        self._compaction_end_time = -math.inf
         for record in sorted(load_values(stored, BATCH_PREFIX, BatchRecord), key=lambda record: record.batch.number):
             needing_shards = [
                 shard
@@ -83,6 +91,25 @@ class IngestTracker:
         )
         if is_full or len(self.attempts) >= MAX_OPEN_ATTEMPTS:
             raise OverloadedError(f"{len(self.batches)} batches await the trainers, and {len(self.attempts)} are open")
+
+    def check_bulk_capacity(self, reports: Sequence[PollSweep], now: float) -> None:
+        """Refuse an import's batch until its earlier ones are compacted, if most `reports` lack room for more.
+
+        Where compaction cannot help, the stores themselves refuse the batch.
+        """
+        if 2 * sum(report.needs_compaction for report in reports) <= len(reports):
+            return
+        if not self._is_compacting() and now >= self._compaction_end_time + BATCH_DELETION_SECONDS:
+            if not self._bulk_batch_count:
+                return
+            self._last_compacting_number = next(reversed(self.batches))
+        if self._is_compacting():
+            self._compaction_end_time = now
+        self.bulk_end_time = max(self.bulk_end_time, now + BULK_RETRY_SECONDS)
+        raise OverloadedError(f"the disks have room for more records once {len(self.batches)} batches are compacted")
+
+    def _is_compacting(self) -> bool:
+        return next(iter(self.batches), math.inf) <= self._last_compacting_number
 
     def count_pending_batches(self, shards: list[Shard]) -> int:
         """Return the number of batches from the oldest one that any of `shards` has yet to compact."""
@@ -160,6 +187,7 @@ class IngestTracker:
     def _track_batch(self, record: BatchRecord, shards: list[Shard], now: float) -> None:
         batch = self.batches[record.batch.number] = UncompactedBatch(record, now)
         if record.is_bulk:
+            self._bulk_batch_count += 1
             upload_seconds = record.batch.object.reference.size / BULK_BYTES_PER_SECOND
             self.bulk_end_time = max(self.bulk_end_time, now + upload_seconds)
         for shard in shards:
@@ -177,6 +205,7 @@ class IngestTracker:
 
     def _release_batch(self, batch: UncompactedBatch) -> None:
         del self.batches[batch.record.batch.number]
+        self._bulk_batch_count -= batch.record.is_bulk
         self._forget_prefixes(batch)
         self._write_batch.save(get_batch_key(batch.record.batch.number), None)
 
@@ -189,12 +218,16 @@ class IngestTracker:
     def mark_urgent_batches(self, purge_sequence: int) -> list[Shard]:
         """Mark the batches that a rewrite job must compact, and return the shards whose first batch is newly marked.
 
-        The older half is compacted long before MAX_UNCOMPACTED_BATCHES. One below `purge_sequence` delays a purge.
+        The older half is compacted before MAX_UNCOMPACTED_BATCHES. One below `purge_sequence` delays a purge.
         """
-        excess_count = len(self.batches) // 2 + 1 if len(self.batches) >= MAX_UNCOMPACTED_BATCHES // 4 else 0
+        count, limit = len(self.batches), MAX_UNCOMPACTED_BATCHES
+        # The compaction of an import's batches rewrites most segments, so it starts as late as possible.
+        has_excess = count - self._bulk_batch_count >= limit // 4 or count >= limit * 7 // 8
+        excess_count = count // 2 + 1 if has_excess else 0
         shards: list[Shard] = []
-        for index, batch in enumerate(self.batches.values()):
-            is_excess, delays_purge = index < excess_count, batch.record.filtered_sequence < purge_sequence
+        for index, (number, batch) in enumerate(self.batches.items()):
+            is_excess = index < excess_count or number <= self._last_compacting_number
+            delays_purge = batch.record.filtered_sequence < purge_sequence
             if is_excess > batch.is_excess or delays_purge > batch.delays_purge:
                 batch.is_excess |= is_excess
                 batch.delays_purge |= delays_purge

@@ -232,6 +232,9 @@ class ControlMachine:
                 self.transitions.record_failure(shard, attempt, request.message, self.now, request.is_transient)
             case protocol.OpenIngest():
                 self.ingest.check_capacity()
+                if request.is_bulk:
+                    members = self.membership.list_running_members(self.now)
+                    self.ingest.check_bulk_capacity([item.report for item in members if item.report], self.now)
                 attempt_id = self._create_attempt_id()
                 ledger_head, cutoff_day = self.header.ledger_head, self.retention.compute_due_cutoff(self.unix_time)
                 self.ingest.open_attempt(attempt_id, ledger_head.sequence, self.now, request.is_bulk, cutoff_day)

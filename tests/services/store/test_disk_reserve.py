@@ -6,6 +6,7 @@ import shutil
 import pytest
 
 from expunge.errors import DiskFullError
+from expunge.services.store import directory
 from tests.support.store_cluster import run_store_cluster
 
 DISK_BYTES = 1_000_000
@@ -13,8 +14,8 @@ OBJECT_DATA = bytes(20_000)
 
 
 @pytest.fixture
-async def objects(tmp_path, monkeypatch):
-    """Yield an object store on disks of DISK_BYTES, where each file takes the size of OBJECT_DATA."""
+async def cluster(tmp_path, monkeypatch):
+    """Yield stores on disks of DISK_BYTES, where each file takes the size of OBJECT_DATA."""
     usage = shutil.disk_usage(tmp_path)._replace(total=DISK_BYTES)
 
     def get_disk_usage(path):
@@ -23,7 +24,12 @@ async def objects(tmp_path, monkeypatch):
 
     monkeypatch.setattr(shutil, "disk_usage", get_disk_usage)
     async with run_store_cluster(tmp_path) as cluster:
-        yield cluster.open_objects()
+        yield cluster
+
+
+@pytest.fixture
+def objects(cluster):
+    return cluster.open_objects()
 
 
 async def write_until_full(objects, key_prefix, max_count=100):
@@ -59,3 +65,19 @@ async def test_copied_batches_leave_the_space_to_compact_ingested_ones(objects):
     assert await write_until_full(objects, "batches/1-batch", 15) == 15
     await write_until_full(objects, "batches/2-copy")
     assert await write_until_full(objects, "shard-0/3-segment", 15) == 15
+
+
+async def test_store_asks_for_compaction_before_it_refuses_batches(cluster, objects, monkeypatch):
+    monkeypatch.setattr(directory, "_IMPORT_MARGIN_BYTES", 3 * len(OBJECT_DATA))
+
+    async def count_requests():
+        for _ in range(2):  # The second view follows a poll that was sent after the writes.
+            await cluster.sweep()
+        return sum(poll.needs_compaction for poll in cluster.last_polls.values())
+
+    batch_count = 0
+    while await count_requests() < 2:
+        await objects.put(f"batches/1-batch-{batch_count}", OBJECT_DATA)
+        batch_count += 1
+    assert batch_count >= 12
+    assert await write_until_full(objects, "batches/2-batch") >= 2

@@ -27,7 +27,7 @@ from expunge.data.records.schema import (
     UndeclaredFieldError,
     concatenate_records,
 )
-from expunge.errors import AttemptClosedError, ExpungeError, UnavailableError
+from expunge.errors import AttemptClosedError, DiskFullError, ExpungeError, OverloadedError, UnavailableError
 from expunge.formats import BATCH_GROUP, EPOCH_SHIFT, BatchObject, create_object_key
 from expunge.protocol import CommitBatch, GetClusterStatus, IngestAttempt, OpenIngest
 from expunge.services.gateway.batch_placement import BatchPlacement
@@ -47,6 +47,10 @@ ARROW_DECODING_BYTES = 512 * 1024
 MAX_ATTEMPTS = 3
 # An Arrow body from this decoded size on is part of an import, for which the training of all new records pauses.
 MIN_BULK_BYTES = 1024**2
+# While the leader refuses such a body, it waits this many times before its 429, after which it is uploaded again.
+MAX_BULK_WAIT_COUNT = 15
+BULK_WAIT_SECONDS = 1
+STORE_REPORT_SECONDS = 2
 # Up to this ratio of decoded size to body size, the reservation of an Arrow body also covers its records.
 MAX_UNRESERVED_EXPANSION = 2
 
@@ -149,8 +153,11 @@ class Ingestor:
         await self._check_unset_dates(table)
         if decoded_bytes < MIN_BULK_BYTES:
             return (await self.queue.submit_item(table, table.nbytes + REQUEST_OVERHEAD_BYTES)).result
-        (stored,) = await self._ingest_tables([table], is_bulk=True)
-        return stored.result
+        with contextlib.suppress(DiskFullError):
+            return (await self._ingest_tables([table], is_bulk=True))[0].result
+        # The leader may not have known yet that the stores need a compaction.
+        await asyncio.sleep(STORE_REPORT_SECONDS)
+        return (await self._ingest_tables([table], is_bulk=True))[0].result
 
     async def ingest_items(
         self, body: bytes, is_arrow: bool, reserve_bytes: Callable[[int], Awaitable[object]]
@@ -200,9 +207,16 @@ class Ingestor:
                 return _split_results(tables, batch, batch_number)
         raise UnavailableError(f"the leader closed {MAX_ATTEMPTS} ingest attempts in a row")
 
+    async def _open_attempt(self, is_bulk: bool) -> IngestAttempt:
+        for _ in range(MAX_BULK_WAIT_COUNT if is_bulk else 0):
+            with contextlib.suppress(OverloadedError):
+                return await self._context.leader.call(OpenIngest(is_bulk))
+            await asyncio.sleep(BULK_WAIT_SECONDS)
+        return await self._context.leader.call(OpenIngest(is_bulk))
+
     async def _commit_batch(self, table: pa.Table, is_bulk: bool) -> tuple[EncodedBatch, int]:
         leader = self._context.leader
-        attempt = await leader.call(OpenIngest(is_bulk))
+        attempt = await self._open_attempt(is_bulk)
         self._declare_fields(attempt.catalog)
         self.queue.delay_next_group(attempt.pause_seconds)
         try:

@@ -40,6 +40,8 @@ logger = logging.getLogger(__name__)
 INVALID_SIZE = -1
 # Batches alone never take the free space below the reserve, so a disk counts as full slightly above it.
 _SMALL_BATCH_BYTES = 1024**2
+# An import pauses with at least this much room left, for its requests in progress and for live records.
+_IMPORT_MARGIN_BYTES = 512 * 1024**2
 # The writes of an erasure or a restore may use all of the reserve except the reserve divided by this.
 _MIN_RESERVE_DIVISOR = 16
 
@@ -126,11 +128,20 @@ class ObjectDirectory:
 
     def is_full(self) -> bool:
         """Return whether `check_free_space` refuses even a small batch."""
+        return not self._has_room_for_batch(_SMALL_BATCH_BYTES)
+
+    def needs_compaction(self) -> bool:
+        """Return whether the batches have taken nearly all of their room, of which their compaction frees much."""
+        batch_bytes = self._group_bytes[BATCH_GROUP]
+        margin_bytes = max(batch_bytes // 8, min(batch_bytes, _IMPORT_MARGIN_BYTES))
+        return batch_bytes > 0 and not self._has_room_for_batch(margin_bytes)
+
+    def _has_room_for_batch(self, size: int) -> bool:
         try:
-            self.check_free_space(ObjectReference(f"{BATCH_GROUP}/", _SMALL_BATCH_BYTES, b""))
+            self.check_free_space(ObjectReference(f"{BATCH_GROUP}/", size, b""))
         except DiskFullError:
-            return True
-        return False
+            return False
+        return True
 
     def check_key_is_live(self, key: str) -> None:
         self._references.check_key_is_live(key)

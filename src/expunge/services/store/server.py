@@ -317,6 +317,7 @@ class Store:
             disk_list=self._disk_list.data,
             may_hold_objects=not self._is_drained(),
             is_disk_full=self._directory.is_full(),
+            needs_compaction=self._directory.needs_compaction(),
             has_unread_data=self._has_unread_data(),
             awaits_manifests=any(sweeper.awaits_manifests for sweeper in self._list_sweepers()),
             last_attempt_id=max(self._initial_attempt_id, listed_attempt_id, known_view.last_attempt_id),
