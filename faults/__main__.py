@@ -93,7 +93,7 @@ def run_campaign(
     corrections
         Keep replacing stored canaries with higher revisions of another text, label and date.
     padding_bytes
-        Spaces after each ordinary message. With 10,000, the segments are large enough for a purge to write overlays.
+        Spaces after each ordinary message. With 10,000, the segments are large enough to be purged in place.
     shipped_defaults
         Run a new cluster's model, write delay, lease and deadline, with training at full speed.
         It overrides --predictor-count, --min-slice-seconds, --placement, --aggregation and a scenario's lease.

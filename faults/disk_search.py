@@ -40,23 +40,23 @@ def list_files(directory: Path) -> Iterator[Path]:
 
 
 def read_assembled_file(path: Path) -> bytes:
-    """Return the object of an overlay, so that its compressed columns can be decoded, and any other file as it is."""
+    """Return the object of an overlay, and any other file as it is."""
     data = path.read_bytes()
-    with contextlib.suppress(ValueError, LookupError, StopIteration, msgspec.DecodeError):
+    with contextlib.suppress(ValueError, LookupError, msgspec.DecodeError):
         if data.startswith(b"EXPOVRLY"):
-            literals_start = 28 + int.from_bytes(data[8:12], "little")
-            runs, literals = msgspec.msgpack.decode(data[28:literals_start])[3], data[literals_start:]
-            base, result = next(path.parent.glob(f"{path.name}~*")).read_bytes(), b""
-            for offset, base_offset, size in runs:
-                literal_size = offset - len(result)
-                result += literals[:literal_size] + base[base_offset : base_offset + size]
-                literals = literals[literal_size:]
-            return result + literals
+            _, predecessor_name, ranges = msgspec.msgpack.decode(data[28:])[1][path.name]
+            try:
+                result = bytearray(path.with_name(f"{path.name}~{predecessor_name}").read_bytes())
+            except FileNotFoundError:
+                return path.read_bytes()  # The base may have replaced the overlay.
+            for start, end in np.frombuffer(ranges, "<u4").reshape(-1, 2).tolist():
+                result[start:end] = bytes(end - start)
+            return bytes(result)
     return data
 
 
 def decode_file(data: bytes) -> FileContents:
-    """A file that is torn or damaged, or a base with holes, is searched as raw bytes and as zstd frames."""
+    """A file that is torn or damaged is searched as raw bytes and as zstd frames."""
     contents = FileContents(_find_tokens(data))
     with contextlib.suppress(ValueError, LookupError, OSError, pa.ArrowException):
         if data[:4] == b"PAR1":

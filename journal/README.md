@@ -91,6 +91,7 @@ before the split into subpackages.
 - [The medium wave after the fixes of 0.8.0](decisions/wave-after-the-fixes.md)
 - [The data path of a job](decisions/job-data-path.md)
 - [What a purge writes](decisions/purge-cost.md)
+- [A purge clears rows in place](decisions/purge-in-place.md)
 - [A full shard's job, against its roofline](decisions/job-roofline.md)
 - [Reduce first, then broadcast](decisions/sum-distribution.md)
 - [Sums in stripes, without a root](decisions/striped-sums.md)

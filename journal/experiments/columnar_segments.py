@@ -14,6 +14,7 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 from blake3 import blake3
+from expunge.data.kernels.packed_integers import pack_integers, unpack_integers, unpack_offsets
 
 from expunge.config import EnsembleConfig
 from expunge.data.kernels.columns import (
@@ -24,7 +25,6 @@ from expunge.data.kernels.columns import (
     get_packed_values,
     get_validity,
 )
-from expunge.data.kernels.packed_integers import pack_integers, unpack_integers, unpack_offsets
 from expunge.data.objects.batches import get_batch_schema
 from expunge.data.records.schema import TIMESTAMP_TYPE
 from expunge.errors import InvariantError

@@ -1,7 +1,7 @@
 """Import, run the waves at once, and print the recovery time and the cores of each role. It checks no promise.
 
 It takes the flags of `benchmarks/wave_recovery.py`, and uses the harness of the current directory, so that it also
-times an older checkout. It does not wait for the purge of the last wave. With JOB_TRACE_FILE set to a new path,
+times an older checkout. With JOB_TRACE_FILE set to a new path,
 it also prints when the jobs ran, and the mean duration of their phases.
 """
 
@@ -23,20 +23,25 @@ from benchmarks.harness.clusters import open_loaded_cluster
 from benchmarks.harness.dataset import Dataset
 from benchmarks.harness.gateway import GatewayClient
 from benchmarks.harness.profiles import create_parser, create_profile
-from benchmarks.harness.report import summarize_requests
+from benchmarks.harness.report import summarize_requests, summarize_wave
 from benchmarks.harness.wave import WaveRun
 
-ROLES = ("trainer", "store", "controller", "gateway", "predictor", "reducer")
+ROLES = ("trainer", "store", "controller", "gateway", "predictor", "reducer", "ledger", "agent")
 PHASES = ("received", "start", "update", "train", "model", "write", "report")
 
 
 def find_roles() -> dict[psutil.Process, str]:
     processes = psutil.Process().children(recursive=True)
-    return {process: role for process in processes for role in ROLES if f"/{role}" in " ".join(process.cmdline()[3:4])}
+    return {
+        process: role
+        for process in processes
+        for role in ROLES
+        if f"/{role}" in " ".join(process.cmdline()[:4]).rpartition("node-")[2]
+    }
 
 
 def sample_cpu_times() -> None:
-    while not stop.wait(0.1):
+    while not stop.wait(0.05):
         times = psutil.cpu_times()
         sample = Counter(idle=times.idle + times.iowait, system=times.system)
         for process, role in roles.items():
@@ -47,23 +52,19 @@ def sample_cpu_times() -> None:
 def print_jobs(start: float, end: float) -> None:
     with open(os.environ["JOB_TRACE_FILE"]) as file:
         started = [trace for trace in map(json.loads, file) if start <= trace["received"] <= end]
-    traces = [trace for trace in started if trace.keys() >= set(PHASES) and trace["write"] <= end]
+    traces = [trace for trace in started if trace.keys() >= {*PHASES, "slices"} and trace["write"] <= end]
+    traces = [trace for trace in traces if 2 * trace["slices"] > max(item["slices"] for item in traces[:64])]
     times = 1000 * (np.array([[trace[phase] for phase in PHASES] for trace in traces]) - start)
-    print(
-        f"  {len(traces)} of {len(started)} jobs, CPU {1000 * np.mean([trace['cpu'] for trace in traces]):.0f}",
-        end="; ",
-    )
-    print(f"{np.mean([trace['faults'] for trace in traces]):.0f} page faults", end="; ")
+    means = {name: np.mean([trace[name] for trace in traces]) for name in ("job_cpu", "train_cpu", "faults")}
+    print(f" {len(traces)} long of {len(started)} jobs, CPU {1000 * means['job_cpu']:.0f}", end=" ")
+    print(f"(slices {1000 * means['train_cpu']:.0f}), {means['faults']:.0f} faults", end="; ")
     print(*(f"{phase} {mean:.0f}" for phase, mean in zip(PHASES[1:], np.diff(times).mean(0), strict=True)), end="; ")
-    print(
-        "quartiles: received {}, written {} ms".format(
-            *np.percentile(times[:, [0, -2]], range(0, 101, 25), 0).T.round()
-        )
-    )
+    quartiles = np.percentile(times[:, [0, 1, -2]], [0, 20, 50, 80, 95, 100], 0).T.astype(int).tolist()
+    print("received {}, started {}, written {}".format(*quartiles).replace(", ", ","))
 
 
 async def run_wave(shape: str) -> None:
-    final_state = "retrained" if shape == profile.shapes[-1] else "purged"
+    final_state = "purged"
     async with GatewayClient(endpoints) as gateway:
         run = WaveRun(profile, dataset, gateway, dataset.waves[shape], final_state)
         history = await run.run(await gateway.list_predictor_urls())
@@ -77,6 +78,9 @@ async def run_wave(shape: str) -> None:
     print(f"p99 {p99_ms} ms; CPU s: {cpu_seconds}", flush=True)
     if "JOB_TRACE_FILE" in os.environ:
         print_jobs(start / 1e9, end / 1e9)
+        acknowledged = [round((trace.reached_at["acknowledged"] - start) / 1e6) for trace in history.wave]
+        stages = summarize_wave(history)["stages"]["wave_until_purged"].get("wave_mean_ms", {})
+        print(f" acknowledged {max(acknowledged)};", *(f"{name} {value:.0f}" for name, value in stages.items()))
 
 
 profile = create_profile(create_parser(__doc__).parse_args())

@@ -18,6 +18,7 @@ from unittest import mock
 import msgspec
 import numpy as np
 import pyarrow as pa
+from expunge.services.trainer.segment_patches import SegmentPatcher
 
 from expunge.config import ModelConfig, NodeConfig, TrainingSpecification
 from expunge.data.records.schema import validate_records
@@ -25,7 +26,6 @@ from expunge.files.synthetic import SyntheticData
 from expunge.formats import ObjectReference
 from expunge.models.registry import load_model
 from expunge.services import object_access
-from expunge.services.trainer.segment_patches import SegmentPatcher
 from expunge.storage.objects.interface import compute_digest
 from expunge.storage.objects.local_objects import LocalObjects
 from expunge.training.jobs import run_job

@@ -2,6 +2,7 @@
 
 The segments and patches are those of real jobs. See journal/decisions/purge-cost.md.
 Run it from the repository root, on Linux: python -m journal.experiments.purge_designs
+It runs at commit 64742d8f, which has the binary diff.
 """
 
 import argparse
@@ -14,8 +15,8 @@ from collections import Counter
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
-
 from expunge.data.objects.binary_diff import find_copies
+
 from expunge.data.objects.segments import decode_segment
 from expunge.data.records.schema import validate_records
 from expunge.files.synthetic import SyntheticData

@@ -10,8 +10,8 @@ UNPACK_CODE = """
 from expunge.cluster.kernel_cache import select_kernel_cache
 select_kernel_cache()
 import numpy as np
-from expunge.data.kernels.packed_integers import unpack_integers
-print(unpack_integers(np.arange(16, dtype=np.uint8), 2, 0, 8)[1])
+from expunge.data.kernels.packed_rows import read_field
+print(read_field(np.arange(16, dtype=np.uint8), np.array([1]), np.array([[0, 8, 0]]), 0)[0])
 """
 
 

@@ -7,9 +7,8 @@ import sqlite3
 import subprocess
 import sys
 
-import pyarrow.parquet as pq
-
 from expunge.cluster.temporary import TemporaryCluster
+from expunge.data.objects.segments import open_segment
 from tests.cluster.test_restore import CRASHING_COMMAND
 from tests.support.commands import get_json_output
 from tests.support.disks import (
@@ -134,7 +133,7 @@ def test_disk_that_was_absent_keeps_its_records_until_a_restore_merges_them(tmp_
             client.wait_until_settled(WAIT_SECONDS)
             wait_until(lambda: ["segment" in path.name for path in find_canary(tmp_path, "late")] == [True] * 3)
         for path in find_canary(tmp_path / "a", "late") + find_canary(tmp_path / "b", "late"):
-            read_count = len(records) - pq.read_metadata(path).num_rows
+            read_count = len(records) - open_segment(path.read_bytes()).row_count
             path.unlink()
         with run_nodes(tmp_path, names[:2], "--restore"):
             result = get_json_output(*command)

@@ -1,4 +1,4 @@
-"""Records with one `label` keep the hashes, batches, segment indexes and weights of release 0.7.0."""
+"""Records with one `label` keep the hashes, batches and weights of release 0.7.0, whose segments can be read."""
 
 import numpy as np
 import pyarrow as pa
@@ -7,12 +7,13 @@ from blake3 import blake3
 
 from expunge.config import EnsembleConfig, ModelConfig, TrainingSpecification
 from expunge.data.objects.batches import decode_shard_range, encode_batch, read_batch_version
-from expunge.data.objects.segments import SegmentReader, encode_segment, get_segment_schema
+from expunge.data.objects.segments import decode_segment, get_segment_schema
 from expunge.data.records.placement import compute_record_hashes
 from expunge.data.records.schema import get_revisions, validate_records
 from expunge.data.tombstones.index import TombstoneIndex
 from expunge.models.weights import compute_weights_digest
 from expunge.training.audit import train_records
+from tests.support.segment_v1 import encode_segment_v1, find_footer
 
 KEY = bytes(range(32))
 # By the model, the feature count, and whether the records have revisions.
@@ -49,10 +50,10 @@ def test_single_label_records_keep_their_bits(model_name, feature_count, has_rev
     batch = encode_batch(table, {0: ensemble}, KEY, TombstoneIndex(KEY), 0)
     records = decode_shard_range(batch.data[batch.index_size :], ensemble, read_batch_version(batch.data))
     columns = [*records.columns[:7], pa.array(np.ones(len(records), np.int64)), pa.array(get_revisions(records))]
-    segment, user_filter = encode_segment(pa.Table.from_arrays(columns, schema=get_segment_schema(ensemble)))
-    assert SegmentReader(segment).read_table(table.column_names).equals(table)
+    segment, user_filter = encode_segment_v1(pa.Table.from_arrays(columns, schema=get_segment_schema(ensemble)))
+    assert decode_segment(segment, table.column_names).equals(table)
     # The Parquet footer names the release of pyarrow, so the digest ends before it.
-    footer_offset = len(segment) - 8 - int.from_bytes(segment[-8:-4], "little")
+    footer_offset = find_footer(segment)
     model = ModelConfig(model_name, version=2 if model_name == "subword" else 1)
     parts = [
         compute_record_hashes(table, ensemble).tobytes(),

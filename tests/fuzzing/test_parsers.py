@@ -56,6 +56,7 @@ from expunge.transport.frames import FrameProtocol
 from tests.support.arrow_streams import encode_stream
 from tests.support.delta_v1 import DeltaEncoderV1
 from tests.support.fake_serving import SECRETS, encode_request
+from tests.support.segment_v1 import encode_segment_v1
 
 EXAMPLE_COUNT = os.environ.get("EXPUNGE_FUZZ_EXAMPLES")
 fuzz = settings(
@@ -261,10 +262,26 @@ def test_text_kernel_scores_each_text_independently_of_its_neighbors(name: str, 
 
 
 @pytest.fixture(scope="module")
-def segment() -> bytes:
+def segment_table() -> pa.Table:
     records = store_records(decode_json_records(encode_json_records("features"), ENSEMBLES[0]), ENSEMBLES[0])
-    table = pa.table(records).append_column("batch_number", [[1, 2]]).append_column("revision", [[0, 0]])
-    return bytes(encode_segment(table)[0])
+    return pa.table(records).append_column("batch_number", [[1, 2]]).append_column("revision", [[0, 0]])
+
+
+@pytest.fixture(scope="module")
+def segment(segment_table: pa.Table) -> bytes:
+    return bytes(encode_segment_v1(segment_table)[0])
+
+
+@fuzz
+@given(st.data())
+def test_segment_row_never_points_outside_the_file(segment_table: pa.Table, data: st.DataObject) -> None:
+    segment = data.draw(mutate_bytes(bytes(encode_segment(segment_table)[0])))
+    try:
+        table = decode_segment(segment, segment_table.column_names)
+    except (InvariantError, ValueError, LookupError):
+        return
+    for name in ("text", "user_id", "record_id"):
+        table[name].chunk(0).view(pa.large_binary()).validate(full=True)
 
 
 @fuzz

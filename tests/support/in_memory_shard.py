@@ -17,6 +17,7 @@ from expunge.catalog import create_default_catalog
 from expunge.config import EnsembleConfig, TrainingSpecification
 from expunge.data.objects.batches import encode_batch
 from expunge.data.objects.checksums import matches_digest
+from expunge.data.objects.cleared_ranges import ObjectPatch
 from expunge.data.objects.shard_manifest import ShardManifest
 from expunge.data.records.schema import REVISION_FIELD, get_record_schema, validate_records
 from expunge.data.tombstones.index import TombstoneIndex, compute_key_fingerprint, compute_tombstones
@@ -102,6 +103,7 @@ class InMemoryObjects(ObjectAccess):
 
     def __init__(self) -> None:
         self.data: dict[str, bytes] = {}
+        self.patches: dict[str, ObjectPatch] = {}
         self.read_keys: list[str] = []
         self.read_ranges: list[tuple[ObjectReference, ByteRange]] = []
         self.should_fail_write: Callable[[str], bool] = lambda key: False
@@ -134,6 +136,10 @@ class InMemoryObjects(ObjectAccess):
 
     def start_put(self, key: str, data: bytes | memoryview, *, is_durable: bool = True) -> Future[Any]:
         return _complete_future(lambda: self.put(key, data, is_durable))
+
+    def start_put_group(self, objects, patches=None) -> Future[None]:
+        self.patches.update(patches or {})
+        return super().start_put_group(objects)
 
 
 class InMemoryShard:

@@ -1,4 +1,3 @@
-import io
 import threading
 from collections.abc import Callable
 from concurrent.futures import CancelledError, ThreadPoolExecutor
@@ -6,7 +5,6 @@ from concurrent.futures import CancelledError, ThreadPoolExecutor
 import msgspec
 import numpy as np
 import pyarrow as pa
-import pyarrow.parquet as pq
 import pytest
 
 from expunge.config import EnsembleConfig, TrainingSpecification
@@ -74,8 +72,8 @@ def test_erasure_that_matches_nothing_reads_no_segment_and_still_writes_a_model(
 def read_batch_numbers(shard: InMemoryShard) -> list[list[int]]:
     """Return the sorted batch numbers of each segment of the last slice."""
     segments = shard.read_manifest().partitions[-1].list_segments()
-    files = [io.BytesIO(shard.objects.get(segment.reference)) for segment in segments]
-    return [sorted(pq.read_table(file)["batch_number"].to_pylist()) for file in files]
+    tables = [decode_segment(shard.objects.get(segment.reference), ["batch_number"]) for segment in segments]
+    return [sorted(table["batch_number"].to_pylist()) for table in tables]
 
 
 @pytest.mark.usefixtures("unshared_segments")

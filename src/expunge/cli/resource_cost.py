@@ -24,7 +24,7 @@ def plan_resources(workload: Workload, layout: Layout, record_bytes: int, model_
     is_slow = slice_seconds >= compute_durable_slice_seconds(model_bytes.state)
     replicated_bytes = weight_bytes + (checkpoint_bytes if is_slow else 0)
     buffered_bytes = 0 if is_slow else checkpoint_bytes
-    # The purge rewrites every segment. The peers get those as small patches.
+    # At most, the purge writes every segment again. The peers get those as small patches.
     written_bytes = REPLICA_COUNT * (segment_bytes + replicated_bytes) + buffered_bytes
     retrain_seconds = workload.training_seconds / min(layout.slot_count, shard_count)
     ingest_interval_seconds = min(get_ingest_interval_seconds(shard_count), SUMMED_INGEST_INTERVAL_SECONDS)

@@ -7,6 +7,7 @@ modules that may call one.
     manifest, format 1                     0.1.0           manifest_v1.py
     checkpoint delta of such a manifest    0.1.0           delta_v1.py
     dense model without a checksum         0.1.0           model_v1.py
+    segment, format 1                      through 0.7.0   segment_v1.py
     ledger database, format 1              through 0.2.0   ledger_database_v1.py
     control state, formats 1 to 6          through 0.7.0   old_control_states.py
     ledger archive without a cluster id    through 0.7.0   old_archives.py

@@ -4,14 +4,14 @@ import asyncio
 import contextlib
 import sys
 import threading
-from collections.abc import Callable, Coroutine, Iterator
+from collections.abc import Callable, Coroutine, Iterator, Mapping
 from concurrent.futures import CancelledError, Future, ThreadPoolExecutor
 from typing import Any, TypeVar, cast
 
+from expunge.data.objects.cleared_ranges import ObjectPatch
 from expunge.errors import ExpungeError, OverloadedError
 from expunge.formats import ByteRange, ObjectReference
 from expunge.services.trainer.compute_lock import ComputeLock
-from expunge.services.trainer.segment_patches import SegmentPatcher
 from expunge.storage.objects.interface import ObjectStore
 from expunge.storage.objects.io_classes import IoClass
 from expunge.storage.objects.local_objects import LocalObjects, SharedBuffer
@@ -59,15 +59,16 @@ class BlockingObjectAccess(ObjectAccess):
     def start_put(self, key: str, data: Data, *, is_durable: bool = True) -> Future[ObjectReference]:
         return self.start_operation(self._object_store.put(key, data, is_durable=is_durable))
 
-    def start_put_group(self, objects: list[tuple[ObjectReference, Data]]) -> Future[None]:
+    def start_put_group(
+        self, objects: list[tuple[ObjectReference, Data]], patches: Mapping[str, ObjectPatch] | None = None
+    ) -> Future[None]:
         async def put_in_stages() -> None:
             for stage in split_write_stages(objects):
                 await asyncio.gather(*(self._object_store.put(reference.key, data) for reference, data in stage))
 
-        store = self._object_store
-        return self.start_operation(
-            store.put_group(objects, self._io_class) if isinstance(store, ReplicatedObjectStore) else put_in_stages()
-        )
+        if isinstance(self._object_store, ReplicatedObjectStore):
+            return self.start_operation(self._object_store.put_group(objects, self._io_class, patches))
+        return self.start_operation(put_in_stages())
 
     def start_put_model(self, reference: ObjectReference, data: Data) -> Future[None]:
         if not isinstance(self._object_store, ReplicatedObjectStore):
@@ -165,7 +166,6 @@ class LocalObjectAccess(BlockingObjectAccess):
     """Reads this node's copies on `executor`, and shares packs with the store. The object store serves the rest.
 
     With `is_inline`, the calling thread reads. That takes less CPU time, and so less time when no core is idle.
-    With `patcher`, a new segment is replicated as a patch of those that were read.
     """
 
     def __init__(
@@ -175,14 +175,12 @@ class LocalObjectAccess(BlockingObjectAccess):
         local_objects: LocalObjects,
         executor: ThreadPoolExecutor,
         is_inline: bool,
-        patcher: SegmentPatcher | None = None,
         io_class: IoClass = IoClass.INGEST,
     ) -> None:
         super().__init__(object_store, loop, io_class)
         self._local_objects = local_objects
         self._executor = executor
         self._is_inline = is_inline
-        self._patcher = patcher
         # The buffers for which the store has not answered.
         self._buffers: set[SharedBuffer] = set()
 
@@ -212,12 +210,6 @@ class LocalObjectAccess(BlockingObjectAccess):
         if None in copies:
             return self.start_operation(read_missing_ranges())
         return create_completed_future(cast(list[Data], copies))
-
-    def start_put_group(self, objects: list[tuple[ObjectReference, Data]]) -> Future[None]:
-        if self._patcher is None or not isinstance(self._object_store, ReplicatedObjectStore):
-            return super().start_put_group(objects)
-        patches = [self._patcher.create_patch(reference, data) for reference, data in objects]
-        return self.start_operation(self._object_store.put_group(objects, self._io_class, patches))
 
     def open_pack(self, key: str, is_droppable: bool = False) -> PackWriter:
         if sys.platform != "linux":
@@ -253,7 +245,4 @@ class LocalObjectAccess(BlockingObjectAccess):
 
     def _read_object(self, reference: ObjectReference) -> Data:
         data: Data | None = self._local_objects.read_range(get_whole_range(reference))
-        data = super().start_get(reference).result() if data is None else data
-        if self._patcher:
-            self._patcher.add_base(reference, data)
-        return data
+        return super().start_get(reference).result() if data is None else data

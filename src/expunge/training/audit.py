@@ -12,7 +12,7 @@ from expunge.config import EnsembleConfig, TrainingSpecification
 from expunge.data.kernels.columns import get_contiguous_array
 from expunge.data.objects.record_order import RecordKeys
 from expunge.data.objects.revisions import LOCAL_KEY, collect_markers, create_superseded_mask, remove_superseded_records
-from expunge.data.objects.segments import SegmentReader
+from expunge.data.objects.segments import open_segment
 from expunge.data.objects.shard_manifest import ShardManifest
 from expunge.data.records.extra_fields import concatenate_tables, select_columns
 from expunge.data.records.placement import (
@@ -108,7 +108,7 @@ def _iterate_revised_records(
     """Yield the ids and revisions that had arrived when `served` was trained. A correction may lie in any segment."""
     for data in read_objects(context.objects, manifest.list_segments() if manifest.marker_runs else []):
         context.check_cancellation()
-        if (segment := SegmentReader(data)).has_revisions:
+        if (segment := open_segment(data)).has_revisions:
             table = segment.read_table(["user_id", "record_id", "revision", "batch_number"])
             yield table.filter(np.asarray(table["batch_number"]) <= served.batch_number)
 

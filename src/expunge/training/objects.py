@@ -2,10 +2,11 @@
 
 import itertools
 from collections import deque
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import Future
 from typing import Protocol, TypeAlias, TypeVar
 
+from expunge.data.objects.cleared_ranges import ObjectPatch
 from expunge.data.objects.object_kinds import ObjectKind, get_object_kind
 from expunge.formats import ByteRange, ObjectReference
 
@@ -38,8 +39,13 @@ class ObjectAccess(Protocol):
     def start_put(self, key: str, data: Data, *, is_durable: bool = True) -> Future[ObjectReference]:
         """Write an object."""
 
-    def start_put_group(self, objects: list[tuple[ObjectReference, Data]]) -> Future[None]:
-        """Write durable objects of one shard. No disk gets a manifest before its segments."""
+    def start_put_group(
+        self, objects: list[tuple[ObjectReference, Data]], patches: Mapping[str, ObjectPatch] | None = None
+    ) -> Future[None]:
+        """Write durable objects of one shard. No disk gets a manifest before its segments.
+
+        A store that has the base of one of `patches`, which are by key, need not get that object.
+        """
         for stage in split_write_stages(objects):
             for write in [self.start_put(reference.key, data) for reference, data in stage]:
                 write.result()

@@ -6,23 +6,53 @@ memory of a job depends on the size of its slices.
 
 import itertools
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
 from expunge.data.objects.checksums import compute_checksum
+from expunge.data.objects.cleared_ranges import ObjectPatch, clear_ranges
 from expunge.data.objects.record_order import MIN_KEY, RecordKey, RecordKeys, get_record_keys
-from expunge.data.objects.segments import encode_segment
+from expunge.data.objects.segments import RowSegmentReader, SegmentReader, describe_user_filter, encode_segment
 from expunge.data.objects.shard_manifest import Partition, Segment
 from expunge.data.records.extra_fields import concatenate_tables
 from expunge.training.durable_writes import DurableWrites
 
-# A purge rewrites a whole segment for one erased record, and every job has a fixed cost for each segment.
+# A purge reads and verifies a whole segment for one erased record, and every job has a fixed cost for each segment.
 MAX_SHARED_BYTES = 1024**2
 MAX_SEGMENT_BYTES = 4 * 1024**2
 # What a row adds to its input. Its hash alone takes half of this, so an estimate is at most twice the segment's size.
 _ROW_OVERHEAD_BYTES = 32
+# A smaller segment costs less to write again than to clear.
+MIN_CLEARED_SEGMENT_BYTES = 64 * 1024
+# Every job reads the cleared rows too, so a segment is written again once they exceed this share of its rows' bytes.
+MAX_CLEARED_SHARE = 0.25
+
+
+class SegmentPurge(NamedTuple):
+    """Removes rows from `entry` by clearing `ranges` of `data`."""
+
+    entry: Segment
+    data: np.ndarray
+    ranges: bytes
+    # These describe the remaining rows.
+    row_count: int
+    first_rows: list[int]
+
+
+def plan_purge(entry: Segment, reader: SegmentReader, rows: np.ndarray) -> SegmentPurge | None:
+    """Return None if the segment must be written again in order to remove the ascending `rows`."""
+    if not isinstance(reader, RowSegmentReader) or entry.reference.size < MIN_CLEARED_SEGMENT_BYTES:
+        return None
+    ranges, remaining_bytes = reader.list_cleared_ranges(rows)
+    bounds = np.array([*entry.first_rows, reader.row_count])
+    bounds -= rows.searchsorted(bounds)
+    # A partition's range depends on its slices, so each must keep a row.
+    if remaining_bytes < (1 - MAX_CLEARED_SHARE) * reader.count_row_bytes() or not np.diff(bounds).all():
+        return None
+    return SegmentPurge(entry, reader.data, ranges, int(bounds[-1]), bounds[:-1].tolist())
 
 
 def find_mergeable_partitions(partitions: Sequence[Partition]) -> set[int]:
@@ -77,6 +107,16 @@ class SegmentWriter:
         reference = self._writes.add_object(f"segment-{next(self._segment_numbers)}", data)
         return Segment(
             reference, user_filter, table.num_rows, *get_record_keys(table).list_slices(), compute_checksum([data])
+        )
+
+    def write_purged_segment(self, purge: SegmentPurge) -> Segment:
+        entry, data = purge.entry, purge.data.copy().data
+        clear_ranges(data, purge.ranges)
+        patch = ObjectPatch(entry.reference.key, purge.ranges)
+        reference = self._writes.add_object(f"segment-{next(self._segment_numbers)}", data, patch=patch)
+        user_filter = describe_user_filter(data, entry.user_filter.offset, entry.user_filter.size)
+        return Segment(
+            reference, user_filter, purge.row_count, entry.slice_indexes, purge.first_rows, compute_checksum([data])
         )
 
     def finish(self) -> list[Partition]:

@@ -17,7 +17,13 @@ from expunge.data.kernels.columns import get_contiguous_array, get_hashes
 from expunge.data.kernels.row_removal import remove_rows
 from expunge.data.objects.record_order import MAX_KEY, MIN_KEY, RecordKey, append_slice_indexes, get_record_keys
 from expunge.data.objects.revisions import create_markers
-from expunge.data.objects.segments import SegmentReader, get_filter_keys, get_segment_schema, may_contain_users
+from expunge.data.objects.segments import (
+    SegmentReader,
+    get_filter_keys,
+    get_segment_schema,
+    may_contain_users,
+    open_segment,
+)
 from expunge.data.objects.shard_manifest import Partition, Segment, ShardManifest, is_dated_slice
 from expunge.data.records.extra_fields import concatenate_tables, select_columns
 from expunge.data.records.placement import create_expired_mask
@@ -167,7 +173,7 @@ class ShardReader:
             self._objects, [self._get_reference(entry) for items in entries.values() for entry in items]
         )
         for position, items in entries.items():
-            segments = [OpenSegment(entry, SegmentReader(next(reads))) for entry in items]
+            segments = [OpenSegment(entry, open_segment(next(reads))) for entry in items]
             start, partition_end = partition_bounds = self.bounds[position], self.bounds[position + 1]
             while start < partition_end:
                 if self._window.end <= start:
@@ -191,14 +197,13 @@ class ShardReader:
         for table in self.iterate_remaining_records(self.positions, columns):
             yield select_record_columns(table, self._ensemble)
 
-    def match_base_segment(self, record_range: RecordRange) -> Matches:
-        segment = record_range.segments[0].reader
+    def match_segment(self, record_range: RecordRange, segment_index: int = 0) -> Matches:
+        segment = record_range.segments[segment_index].reader
         sequences = self._snapshot.erasure_sequence, self._find_clean_sequence(record_range)
         users = segment.read_distinct_users()
-        # Record ids are compressed, so they are decoded only if an erasure names a record of one of these users.
+        # Record ids are read only if an erasure names a record of one of these users.
         if self._tombstones.needs_record_ids(users, *sequences):
-            record_ids = segment.read_table(["record_id"])["record_id"]
-            return self._tombstones.match_records(segment.read_user_hashes(), record_ids, *sequences)
+            return self._match_table(segment.read_table(["user_hash", "record_id"]), *sequences)
         matches = self._tombstones.match_records(users, None, *sequences)
         return matches.expand_rows(len(users), segment.read_user_indexes()) if len(matches.rows) else matches
 
@@ -212,7 +217,7 @@ class ShardReader:
             return MergedRecords(batch_records, matches, batch_records.num_rows > len(matches.rows), False)
         is_one_segment = len(segments) == 1 and batch_records is None and record_range.is_whole_partition
         if is_one_segment and record_range.position not in self.obsolete_positions:
-            matches = self.match_base_segment(record_range)
+            matches = self.match_segment(record_range)
             return MergedRecords(segments[0].read_table(columns), matches, False, len(matches.rows) > 0)
         return self._merge_sources(record_range, columns)
 

@@ -6,10 +6,10 @@ from typing import NamedTuple
 from blake3 import blake3
 from msgspec.structs import replace
 
-from expunge.data.kernels.row_removal import remove_hash_rows
+from expunge.data.kernels.row_removal import remove_hash_rows, remove_rows
 from expunge.data.objects.record_order import RecordKey, get_record_keys
 from expunge.data.objects.segments import get_segment_schema
-from expunge.data.objects.shard_manifest import ShardManifest, SliceEntry
+from expunge.data.objects.shard_manifest import Partition, ShardManifest, SliceEntry
 from expunge.data.records.schema import get_input_field
 from expunge.data.tombstones.index import Matches
 from expunge.errors import InvariantError
@@ -18,7 +18,7 @@ from expunge.models.base import Array, Texts
 from expunge.protocol import ShardSnapshot
 from expunge.training.context import JobContext
 from expunge.training.durable_writes import DurableWrites
-from expunge.training.segment_writer import CanonicalSegmentWriter, SegmentWriter, find_mergeable_partitions
+from expunge.training.segment_writer import CanonicalSegmentWriter, SegmentWriter, find_mergeable_partitions, plan_purge
 from expunge.training.shard_records import MergedRecords, RecordRange, ShardReader
 from expunge.training.slice_training import SlicePart, split_slices
 
@@ -39,8 +39,8 @@ class _TrainingRecords(NamedTuple):
 class ShardUpdate:
     """Computes the new manifest on construction, and reads only the partitions that may change.
 
-    A partition that gains a few records gets a delta segment. Its base segment is replaced if it gains many, and by a
-    rewrite job if it has erased records. Obsolete records leave the segments at once, unless `keeps_obsolete_records`.
+    A partition that gains a few records gets a delta segment. Its base segment is replaced if it gains many. A rewrite
+    job clears the erased records. Obsolete records leave the segments at once, unless `keeps_obsolete_records`.
     With `rewrites_all_segments`, it reads and replaces every segment, in a layout that shows nothing of earlier jobs.
     The new segments are durable once `writes` is flushed.
     """
@@ -163,41 +163,61 @@ class ShardUpdate:
     def _update_range(self, record_range: RecordRange) -> _TrainingRecords:
         """Add the range to the new partitions, and return its records."""
         position, partition = record_range.position, record_range.partition
-        if partition is None or self._canonical_writer or self._may_replace_base(record_range):
-            merged = self._reader.merge_records(record_range, get_segment_schema(self._ensemble).names)
-            self.has_removed_obsolete_records |= merged.has_obsolete_records
-            if self._canonical_writer:
-                self._canonical_writer.add_records(merged.remove_erased_records())
-                return self._get_training_records(merged)
-            if (
-                partition is None
-                or merged.has_obsolete_records
-                or merged.has_new_records
-                or not record_range.is_whole_partition
-                or position in self._merged_positions
-                or (position in self._purged_positions and merged.has_erased_records)
-            ):
-                self._writer.add_records(merged.remove_erased_records(), record_range.start)
-                return self._get_training_records(merged)
-        elif record_range.batch_records is None:
-            records = self._read_training_records(record_range)
-            self._writer.add_partition(replace(partition, has_erased_records=len(records.matches.rows) > 0))
+        is_kept = not self._canonical_writer and partition is not None and not self._may_replace_base(record_range)
+        if partition is not None and is_kept and (records := self._keep_base(record_range, partition)):
             return records
+        merged = self._reader.merge_records(record_range, get_segment_schema(self._ensemble).names)
+        self.has_removed_obsolete_records |= merged.has_obsolete_records
+        if self._canonical_writer:
+            self._canonical_writer.add_records(merged.remove_erased_records())
+        elif (
+            partition is None
+            or merged.has_obsolete_records
+            or merged.has_new_records
+            or not record_range.is_whole_partition
+            or position in self._merged_positions
+            or (position in self._purged_positions and merged.has_erased_records)
+        ):
+            self._writer.add_records(merged.remove_erased_records(), record_range.start)
+        else:
+            self._writer.add_partition(replace(partition, has_erased_records=merged.has_erased_records))
+        return self._get_training_records(merged)
+
+    def _keep_base(self, record_range: RecordRange, partition: Partition) -> _TrainingRecords | None:
+        """Like `_update_range`, for a whole partition. Return None if its erased records cannot be cleared."""
+        if record_range.batch_records is None:
+            records, new_delta = self._read_training_records(record_range), None
+            has_erased_records = len(records.matches.rows) > 0
         else:
             merged = self._reader.merge_records(record_range, self._training_columns)
-            if merged.delta is not None:
-                partition = replace(partition, delta=self._writer.write_segment(merged.delta))
-        self._writer.add_partition(replace(partition, has_erased_records=merged.has_erased_records))
-        return self._get_training_records(merged)
+            records, new_delta = self._get_training_records(merged), merged.delta
+            has_erased_records = merged.has_erased_records
+        segments = partition.list_segments()
+        if has_erased_records and record_range.position in self._purged_positions:
+            is_only_source = len(segments) == 1 and record_range.batch_records is None
+            purges, has_erased_records = {}, False
+            for index, segment in enumerate(record_range.segments[: None if new_delta is None else 1]):
+                matches = records.matches if is_only_source else self._reader.match_segment(record_range, index)
+                if not len(matches.rows):
+                    continue
+                if purge := plan_purge(*segment, matches.rows):
+                    purges[index] = purge
+                elif index == 0 or len(matches.rows) == segment.reader.row_count:
+                    return None
+                else:
+                    new_delta = remove_rows(segment.read_table(get_segment_schema(self._ensemble).names), matches.rows)
+            for index, purge in purges.items():
+                segments[index] = self._writer.write_purged_segment(purge)
+        if new_delta is not None:
+            segments[1:] = [self._writer.write_segment(new_delta)]
+        base, delta = segments[0], segments[1] if len(segments) > 1 else None
+        self._writer.add_partition(replace(partition, base=base, delta=delta, has_erased_records=has_erased_records))
+        return records
 
     def _may_replace_base(self, record_range: RecordRange) -> bool:
         """Return whether a change to the range replaces its base segment, which takes every column."""
         position, new_records = record_range.position, record_range.batch_records
-        if (
-            position in self._purged_positions
-            or position in self._merged_positions
-            or position in self._reader.obsolete_positions
-        ):
+        if position in self._merged_positions or position in self._reader.obsolete_positions:
             return True
         if new_records is None or not record_range.is_whole_partition:
             return not record_range.is_whole_partition
@@ -213,11 +233,11 @@ class ShardUpdate:
         return _TrainingRecords(parts, keys.hashes, merged.matches)
 
     def _read_training_records(self, record_range: RecordRange) -> _TrainingRecords:
-        """Read a whole partition that gains no records. Without a delta segment, its inputs are not copied."""
+        """Read a whole partition that gains no records."""
         (entry, segment), *deltas = record_range.segments
-        if deltas or not segment.has_indexed_column(self._training_columns[0]):
+        if deltas:
             return self._get_training_records(self._reader.merge_records(record_range, self._training_columns))
-        matches = self._reader.match_base_segment(record_range)
+        matches = self._reader.match_segment(record_range)
         if segment.has_extra_values or self._ensemble.label_names:
             table = segment.read_table(self._training_columns[:2], keeps_label_dictionary=True)
             inputs, labels = get_training_records(table, self._ensemble)

@@ -15,8 +15,8 @@ import expunge
 PACKAGE_DIRECTORY = Path(expunge.__file__).parent
 UNPACK_CODE = """
 import numpy as np
-from expunge.data.kernels.packed_integers import unpack_integers
-print(unpack_integers(np.arange(16, dtype=np.uint8), 1, 0, 8)[0])
+from expunge.data.kernels.packed_rows import read_field
+print(read_field(np.arange(16, dtype=np.uint8), np.array([0]), np.array([[0, 8, 0]]), 0)[0])
 """
 
 

@@ -6,12 +6,15 @@ import pyarrow.parquet as pq
 import pytest
 
 from expunge.config import EnsembleConfig
+from expunge.data.kernels import packed_rows
 from expunge.data.kernels.columns import create_hash_column, get_hashes
-from expunge.data.kernels.packed_integers import pack_integers, unpack_integers
 from expunge.data.kernels.row_removal import remove_rows
 from expunge.data.objects import segments
+from expunge.data.objects.cleared_ranges import clear_ranges, decode_ranges
+from expunge.data.records.extra_fields import EXTRA_FEATURES_FIELD, LABELS_FIELD, WEIGHT_FIELD
 from expunge.errors import InvariantError
 from tests.support.in_memory_shard import create_record, create_table
+from tests.support.segment_v1 import encode_segment_v1
 
 
 def create_segment_table(row_count: int, feature_count: int = 0) -> pa.Table:
@@ -31,27 +34,91 @@ def create_segment_table(row_count: int, feature_count: int = 0) -> pa.Table:
     )
 
 
+def add_extra_values(table: pa.Table) -> pa.Table:
+    rows = range(table.num_rows)
+    labels = pa.array([None if row % 3 else row % 2 for row in rows], pa.int8())
+    return (
+        table.set_column(table.column_names.index("label"), "label", labels)
+        .append_column(
+            LABELS_FIELD,
+            [pa.array([f'{{"name{row // 2}":1}}' if row % 7 else None for row in rows], LABELS_FIELD.type)],
+        )
+        .append_column(WEIGHT_FIELD, [pa.array([row / 4 if row % 4 else None for row in rows], pa.float32())])
+        .append_column(
+            EXTRA_FEATURES_FIELD,
+            [pa.array([[row] * (row % 3) if row % 5 else None for row in rows], EXTRA_FEATURES_FIELD.type)],
+        )
+    )
+
+
+@pytest.mark.parametrize("encode_segment", [segments.encode_segment, encode_segment_v1])
 @pytest.mark.parametrize(("row_count", "feature_count"), [(1, 0), (700, 0), (25_000, 0), (1, 1), (700, 3)])
-def test_segment_is_a_parquet_file_whose_index_gives_the_same_records(row_count: int, feature_count: int) -> None:
+def test_segment_gives_the_same_records(encode_segment, row_count: int, feature_count: int) -> None:
     table = create_segment_table(row_count + 1, feature_count).slice(1)
-    data, user_filter = segments.encode_segment(table)
+    data, user_filter = encode_segment(table)
     assert segments.decode_segment(bytes(data), table.column_names) == table
-    assert pq.read_table(io.BytesIO(data)).to_pydict() == table.drop_columns(["user_hash", "record_hash"]).to_pydict()
     filter_data = data[user_filter.offset : user_filter.offset + user_filter.size]
     assert segments.may_contain_users(filter_data, segments.get_filter_keys(get_hashes(table["user_hash"])[-1:]))
     assert not segments.may_contain_users(filter_data, np.array([20], np.uint64))
 
 
-def test_texts_are_decoded_without_a_copy() -> None:
-    data = pa.py_buffer(segments.encode_segment(create_segment_table(25_000))[0])
-    texts = segments.decode_segment(memoryview(data).cast("B"), ["text"])["text"].chunk(0).buffers()[2]
-    assert data.address < texts.address < data.address + data.size
-
-
-def test_texts_in_several_pages_are_decoded_from_parquet(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(segments, "_MAX_PAGE_BYTES", 1000)
+def test_texts_in_several_pages_of_format_1_are_decoded_from_parquet() -> None:
     table = create_segment_table(5000)
-    assert segments.decode_segment(segments.encode_segment(table)[0], table.column_names) == table
+    reader = segments.open_segment(encode_segment_v1(table, max_page_bytes=1000)[0])
+    assert reader.read_table(table.column_names) == table
+    assert reader.read_texts()[0].tobytes().decode() == "".join(table["text"].to_pylist())
+
+
+@pytest.mark.parametrize("has_extra_values", [False, True])
+@pytest.mark.parametrize("seed", range(5))
+def test_cleared_segment_has_the_remaining_records_and_no_value_of_the_others(seed, has_extra_values) -> None:
+    def clear_rows(table: pa.Table):
+        data, remaining, generator = segments.encode_segment(table)[0], table, np.random.default_rng(seed)
+        for rows in ([0, 1, 299], np.sort(generator.choice(297, 60, replace=False))):
+            clear_ranges(data, segments.RowSegmentReader(data).list_cleared_ranges(np.array(rows))[0])
+            remaining = remaining.filter(~np.isin(np.arange(remaining.num_rows), rows))
+            columns = segments.get_segment_schema(EnsembleConfig()).names
+            assert segments.decode_segment(data, columns).equals(remaining)
+        return data, remaining
+
+    table = create_segment_table(300)
+    user_hashes = np.random.default_rng(seed).integers(1, 2**64, (150, 2), np.uint64).repeat(2, axis=0)
+    table = table.set_column(table.column_names.index("user_hash"), "user_hash", create_hash_column(user_hashes))
+    table = add_extra_values(table) if has_extra_values else table
+    data, remaining = clear_rows(table)
+
+    filter_range = segments.encode_segment(table)[1]
+    user_filter = data[filter_range.offset :][: filter_range.size]
+    for name in ("user_hash", "record_hash"):
+        remaining_words = set(get_hashes(remaining[name]).ravel())
+        for word in get_hashes(table[name]).ravel():
+            assert (word.tobytes() in bytes(data)) == (word in remaining_words)
+    for word in user_hashes[:, 0]:
+        assert segments.may_contain_users(user_filter, np.array([word])) == (word.tobytes() in bytes(data))
+    for value in filter(None, table["labels"].to_pylist() if has_extra_values else []):
+        assert (value.encode() in bytes(data)) == (value in remaining["labels"].to_pylist())
+    # Nothing but the header, the dictionaries and the remaining rows is left.
+    rows_size = segments.RowSegmentReader(data).count_row_bytes() + packed_rows.PADDING_BYTES
+    all_rows = np.arange(remaining.num_rows)
+    clear_ranges(data, segments.RowSegmentReader(data).list_cleared_ranges(all_rows)[0])
+    assert not any(user_filter) and not any(data[-rows_size:])
+
+
+def test_rows_that_a_disk_has_lost_are_not_taken_for_cleared_ones() -> None:
+    data = segments.encode_segment(create_segment_table(50))[0]
+    for end in range(len(data) - packed_rows.PADDING_BYTES):
+        with pytest.raises(InvariantError):
+            segments.open_segment(data[: end + packed_rows.PADDING_BYTES - 1])
+    *_, (start, end) = decode_ranges(segments.RowSegmentReader(data).list_cleared_ranges(np.array([7]))[0])
+    data[start:end] = bytes(end - start)
+    with pytest.raises(InvariantError, match="49 rows, expected 50"):
+        segments.open_segment(data)
+
+
+def test_header_has_no_date_of_a_single_record() -> None:
+    microseconds = np.array([1_700_000_000_123_457, 1_700_086_400_000_000])
+    (_, width, minimum), *_ = packed_rows.create_fields([microseconds]).tolist()
+    assert minimum % 2**36 == 0 and minimum <= microseconds[0] and microseconds[1] < minimum + 2**width
 
 
 def test_parquet_file_without_an_index_is_refused() -> None:
@@ -62,11 +129,11 @@ def test_parquet_file_without_an_index_is_refused() -> None:
 
 
 @pytest.mark.parametrize("width", [0, 1, 7, 8, 13, 56, 57, 63])
-def test_packed_integers_keep_their_values(width: int) -> None:
-    values = np.random.default_rng(width).integers(0, 2**width, 333) - 5
-    data, minimum, packed_width = pack_integers(values)
-    padded = np.concatenate([data, np.full(8, 255, np.uint8)])
-    assert unpack_integers(padded, len(values), minimum, packed_width).tolist() == values.tolist()
+def test_fields_keep_their_values(width: int) -> None:
+    columns = np.random.default_rng(width).integers(0, 2**width, (3, 333)) - (5 if width < 57 else 0)
+    fields, data, starts = packed_rows.create_fields(columns), np.zeros(33 * 334, np.uint8), 33 * np.arange(333)
+    packed_rows.write_fields(data, starts, fields, columns)
+    assert [packed_rows.read_field(data, starts, fields, index).tolist() for index in range(3)] == columns.tolist()
 
 
 @pytest.mark.parametrize("feature_count", [0, 3])

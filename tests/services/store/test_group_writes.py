@@ -9,7 +9,6 @@ import pytest
 
 from expunge.errors import AttemptClosedError, UnavailableError
 from expunge.formats import ObjectReference
-from expunge.services.trainer.segment_patches import SegmentPatcher
 from expunge.storage.disk import file_groups
 from expunge.storage.objects.interface import compute_digest
 from expunge.storage.objects.io_classes import IoClass
@@ -49,7 +48,7 @@ async def test_invalid_group_writes_no_file(cluster: StoreCluster, last_key: str
 async def test_rewritten_segment_is_sent_as_a_patch_to_the_owners_with_a_valid_base(
     cluster: StoreCluster, monkeypatch
 ) -> None:
-    shard, patcher, objects, requests = InMemoryShard(), SegmentPatcher(), cluster.open_objects(), []
+    shard, objects, requests = InMemoryShard(), cluster.open_objects(), []
     shard.ingest([create_record(f"u{index}", 0) for index in range(3000)])
     shard.train()
     (base,) = shard.read_manifest().list_segments()
@@ -57,9 +56,8 @@ async def test_rewritten_segment_is_sent_as_a_patch_to_the_owners_with_a_valid_b
     shard.train()
     shard.rewrite()
     (reference,) = shard.read_manifest().list_segments()
-    patcher.add_base(base, shard.objects.get(base))
-    patch = patcher.create_patch(reference, data := shard.objects.get(reference))
-    assert len(patch.literals) < len(data) / 4
+    data, patch = shard.objects.get(reference), shard.objects.patches[reference.key]
+    assert len(patch.ranges) < 100
 
     await objects.put(base.key, shard.objects.get(base))
     await wait_until_async(lambda: len(cluster.list_holders(base.key)) == 3)
@@ -72,7 +70,7 @@ async def test_rewritten_segment_is_sent_as_a_patch_to_the_owners_with_a_valid_b
         return call(node, request, *arguments)
 
     monkeypatch.setattr(objects, "_call", record_call)
-    await objects.put_group([(reference, data)], patches=[patch])
+    await objects.put_group([(reference, data)], patches={reference.key: patch})
     await wait_until_async(lambda: len(cluster.list_holders(reference.key)) == 3)
     assert [read_assembled_file(cluster.get_path(index, reference.key)) for index in range(3)] == [data] * 3
     assert sorted(name for name, is_patch in requests if not is_patch) == ["node-1", "node-2"]

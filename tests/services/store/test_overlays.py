@@ -1,38 +1,36 @@
-"""A purge writes overlays. P8: once the predecessor is deleted, no file holds what the overlay leaves out."""
+"""A purge writes overlays. P8: once the predecessor is deleted, no file holds what the overlay clears."""
 
 import contextlib
 import itertools
 import os
 import random
 import shutil
-import sys
 from pathlib import Path
 
 import numpy as np
 import pytest
 
-from expunge.data.objects.binary_diff import find_copies
+from expunge.data.objects.cleared_ranges import ObjectPatch, encode_ranges
 from expunge.formats import ObjectReference
 from expunge.services.store import overlay_files
 from expunge.services.store.object_disk import ObjectDisk
-from expunge.services.trainer.segment_patches import SegmentPatcher
+from expunge.storage.disk.durability import UNPACED
+from expunge.storage.objects import overlays
 from expunge.storage.objects.files import CorruptCopyError, read_file_range
 from expunge.storage.objects.interface import compute_digest
 from expunge.storage.objects.io_classes import IoClass
 from expunge.storage.objects.overlays import read_object_range
-from expunge.storage.objects.protocol import ObjectPatch, get_whole_range
+from expunge.storage.objects.protocol import get_whole_range
 from faults.disk_search import list_files, read_assembled_file
 from tests.support.in_memory_shard import InMemoryShard, create_record
 from tests.support.store_cluster import StoreCluster, put_shard
 from tests.support.waiting import wait_until_async
 
-pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="other systems write whole segments")
-
 RECORDS = [random.Random(index).randbytes(100) for index in range(6000)]
 
 
 def create_segment(*erased_rows: int) -> bytes:
-    return b"".join(record for row, record in enumerate(RECORDS) if row not in erased_rows)
+    return b"".join(bytes(100) if row in erased_rows else record for row, record in enumerate(RECORDS))
 
 
 def create_reference(number: int, data: bytes) -> ObjectReference:
@@ -57,15 +55,12 @@ class Disk:
         return self.files.scan_files()["shard-0"]
 
     async def write_version(self, number: int, predecessor: int, *erased_rows: int) -> None:
-        data = self.versions[number] = create_segment(*erased_rows)
-        copies = find_copies(
-            np.frombuffer(self.versions[predecessor], np.uint8), np.frombuffer(data, np.uint8)
-        ).tolist()
-        bounds = [0, *(bound for offset, _, size in copies for bound in (offset, offset + size)), len(data)]
-        literals = b"".join(data[start:end] for start, end in zip(bounds[::2], bounds[1::2], strict=True))
-        patches = [ObjectPatch([self.get_reference(predecessor).key], copies, literals)]
-        objects = await self.files.apply_patches([self.get_reference(number)], patches)
-        await self.files.write_group("shard-0", objects, IoClass.PURGE, patches)
+        self.versions[number] = create_segment(*erased_rows)
+        new_rows = [row for row in erased_rows if RECORDS[row] in self.versions[predecessor]]
+        ranges = encode_ranges(100 * np.array([[row, row + 1] for row in new_rows]).reshape(-1, 2))
+        patches = {self.get_reference(number): ObjectPatch(self.get_reference(predecessor).key, ranges)}
+        await self.files.verify_patches(patches)
+        await self.files.write_group("shard-0", [], IoClass.PURGE, patches)
 
     async def delete_versions(self, *numbers: int) -> None:
         await self.files.delete_files("shard-0", {self.get_reference(number).key: -1 for number in numbers})
@@ -73,13 +68,18 @@ class Disk:
     def is_readable(self, number: int) -> bool:
         return read_file_range(str(self.path), get_whole_range(self.get_reference(number))) is not None
 
-    def get_file_size(self, number: int) -> int:
-        return (self.path / self.get_reference(number).key).stat().st_size
-
     def holds_row(self, row: int) -> bool:
         """A record may lie in two pages, so each end is searched."""
         files = [path.read_bytes() for path in list_files(self.path)]
         return any(part in data for data in files for part in (RECORDS[row][:8], RECORDS[row][-8:]))
+
+
+def record_sizes(write, sizes):
+    def write_and_record(descriptor, data, *offset):
+        sizes.append(len(data))
+        return write(descriptor, data, *offset)
+
+    return write_and_record
 
 
 @pytest.fixture
@@ -89,25 +89,34 @@ def disk(tmp_path):
     disk.files.close()
 
 
-@pytest.mark.parametrize("can_punch_holes", [True, False])
-async def test_each_purge_writes_little_and_leaves_no_erased_byte(disk: Disk, can_punch_holes, monkeypatch) -> None:
-    if not can_punch_holes:
-        monkeypatch.setattr(overlay_files, "punch_hole", lambda *arguments: False)
-    generator, erased_rows, sizes = random.Random(0), [], []
-    for number, new_rows in enumerate([[0, 40, 5999], *(generator.sample(range(6000), 2) for _ in range(44))], 1):
-        erased_rows += new_rows
-        await disk.write_version(number, number - 1, *erased_rows)
-        assert disk.is_readable(number - 1) and disk.is_readable(number) and all(map(disk.holds_row, new_rows))
-        await disk.delete_versions(number - 1)
-        assert disk.is_readable(number) and not any(map(disk.holds_row, new_rows))
-        sizes.append(disk.get_file_size(number))
+def refuse_link(*arguments):
+    raise PermissionError
+
+
+@pytest.mark.parametrize("has_hard_links", [True, False])
+async def test_each_purge_writes_little_and_leaves_no_erased_byte(disk: Disk, has_hard_links, monkeypatch) -> None:
+    def check_ranges(number: int) -> None:
         for offset in generator.sample(range(len(disk.versions[number])), 10):
             size, path = generator.randrange(50_000), str(disk.path / disk.get_reference(number).key)
             assert read_object_range(path, offset, size) == disk.versions[number][offset : offset + size]
-    assert not any(map(disk.holds_row, erased_rows))
-    # The literals grow until a whole file starts again.
-    whole_position = sizes.index(max(sizes))
-    assert sizes[0] < 20_000 and sizes[whole_position] > 590_000 and sizes[whole_position + 1] < 50_000
+
+    if not has_hard_links:
+        monkeypatch.setattr(os, "link", refuse_link)
+    generator, erased_rows, writes = random.Random(0), [], []
+    for name in ("write", "pwrite"):
+        monkeypatch.setattr(os, name, record_sizes(getattr(os, name), writes))
+    rows = generator.sample(range(41, 5999), 88)
+    for number, new_rows in enumerate([[0, 40, 5999], *zip(rows[::2], rows[1::2], strict=True)], 1):
+        erased_rows += new_rows
+        writes.clear()
+        await disk.write_version(number, number - 1, *erased_rows)
+        assert disk.is_readable(number - 1) and disk.is_readable(number) and all(map(disk.holds_row, new_rows))
+        check_ranges(number)
+        await disk.delete_versions(number - 1)
+        assert [path.read_bytes() for path in list_files(disk.path)] == [disk.versions[number]]
+        assert not any(map(disk.holds_row, new_rows))
+        check_ranges(number)
+        assert (sum(writes) < 60_000) == has_hard_links
     assert disk.restart() == {disk.get_reference(45).key: len(disk.versions[45])}
     await disk.delete_versions(45)
     assert not list(list_files(disk.path))
@@ -126,7 +135,7 @@ async def test_versions_that_share_a_base_may_be_deleted_in_any_order(disk: Disk
             assert disk.holds_row(row) == any(row not in erased_rows[kept] for kept in order[position:])
 
 
-async def test_base_is_trimmed_on_a_copy_of_the_disk_and_beside_a_foreign_link(disk: Disk, tmp_path) -> None:
+async def test_base_is_cleared_on_a_copy_of_the_disk_and_beside_a_foreign_link(disk: Disk, tmp_path) -> None:
     await disk.write_version(1, 0, 1000)
     shutil.copytree(disk.path, tmp_path / "copy")
     shutil.rmtree(disk.path)
@@ -139,7 +148,7 @@ async def test_base_is_trimmed_on_a_copy_of_the_disk_and_beside_a_foreign_link(d
     assert snapshot == {path: path.read_bytes() for path in snapshot}
 
 
-@pytest.mark.parametrize("damage", ["header", "literal", "base", "repair"])
+@pytest.mark.parametrize("damage", ["header", "ranges", "base", "repair"])
 async def test_damaged_or_replaced_overlay_keeps_no_erased_byte(disk: Disk, damage: str) -> None:
     await disk.write_version(1, 0, 1000)
     path = disk.path / disk.get_reference(1).key
@@ -147,7 +156,7 @@ async def test_damaged_or_replaced_overlay_keeps_no_erased_byte(disk: Disk, dama
         await disk.files.write_group("shard-0", [(disk.get_reference(1), disk.versions[1])], IoClass.REPAIR)
     else:
         with open(next(path.parent.glob("*~*")) if damage == "base" else path, "r+b") as file:
-            file.seek(2000 if damage != "header" else 60)
+            file.seek({"header": 10, "ranges": path.stat().st_size - 6, "base": 2000}[damage])
             file.write(b"damage")
     await disk.delete_versions(0)
     assert not disk.holds_row(1000)
@@ -159,8 +168,8 @@ class CrashError(BaseException):
     pass
 
 
-@pytest.mark.parametrize("can_punch_holes", [True, False])
-async def test_crash_before_any_file_operation_loses_no_version(tmp_path, can_punch_holes: bool) -> None:
+@pytest.mark.parametrize("has_foreign_link", [False, True])
+async def test_crash_before_any_file_operation_loses_no_version(tmp_path, has_foreign_link: bool) -> None:
     async def purge_twice(disk: Disk, confirmed: list[int]) -> None:
         for number, erased_rows in ((1, [1000]), (2, [1000, 3000])):
             await disk.write_version(number, number - 1, *erased_rows)
@@ -178,9 +187,9 @@ async def test_crash_before_any_file_operation_loses_no_version(tmp_path, can_pu
     for call_count in itertools.count():
         disk, confirmed, remaining_counts = Disk(tmp_path / str(call_count)), [0], itertools.count(call_count, -1)
         with pytest.MonkeyPatch.context() as patches, contextlib.suppress(CrashError):
-            punch_hole = overlay_files.punch_hole if can_punch_holes else lambda *arguments: False
-            patches.setattr(overlay_files, "punch_hole", count_calls(punch_hole, remaining_counts))
-            for name in ("link", "unlink", "replace"):
+            if has_foreign_link:
+                os.link(disk.path / disk.get_reference(0).key, tmp_path / f"link-{call_count}")
+            for name in ("link", "unlink", "replace", "pwrite", "fdatasync"):
                 patches.setattr(os, name, count_calls(getattr(os, name), remaining_counts))
             await purge_twice(disk, confirmed)
         # The sweep deletes only what the index lists.
@@ -195,8 +204,46 @@ async def test_crash_before_any_file_operation_loses_no_version(tmp_path, can_pu
     assert call_count > 10
 
 
+@pytest.mark.parametrize("seed", range(20))
+async def test_power_loss_in_an_overwrite_loses_no_remaining_record(disk: Disk, seed: int, monkeypatch) -> None:
+    """Only some sectors of the writes reach the disk, in any order, and the sync never returns."""
+
+    def write_some_sectors(descriptor, data, offset):
+        for start in range(0, len(data), 512):
+            if generator.randrange(2):
+                pwrite(descriptor, data[start : start + 512], offset + start)
+        return len(data)
+
+    def lose_power(descriptor):
+        raise CrashError
+
+    generator, pwrite = random.Random(seed), os.pwrite
+    rows = generator.sample(range(6000), 40)
+    await disk.write_version(1, 0, *rows)
+    with monkeypatch.context() as patches, pytest.raises(CrashError):
+        patches.setattr(os, "pwrite", write_some_sectors)
+        patches.setattr(overlay_files, "sync_data", lose_power)
+        await disk.delete_versions(0)
+    assert disk.is_readable(1) and any(map(disk.holds_row, rows)) and not all(map(disk.holds_row, rows))
+    assert disk.restart() == {disk.get_reference(1).key: len(disk.versions[1])}
+    assert [path.read_bytes() for path in list_files(disk.path)] == [disk.versions[1]]
+
+
+async def test_read_that_has_opened_an_overlay_survives_its_replacement(disk: Disk, monkeypatch) -> None:
+    def decode_and_purge(*arguments):
+        monkeypatch.undo()
+        overlay = overlays._decode_overlay(*arguments)
+        (disk.path / disk.get_reference(0).key).unlink()
+        overlay_files.clear_bases(str(disk.path / "shard-0"), UNPACED)
+        return overlay
+
+    await disk.write_version(1, 0, 1000)
+    monkeypatch.setattr(overlays, "_decode_overlay", decode_and_purge)
+    assert disk.is_readable(1) and not disk.holds_row(1000)
+
+
 async def test_stores_purge_a_real_segment_and_repair_a_lost_base(cluster: StoreCluster) -> None:
-    shard, patcher, objects = InMemoryShard(), SegmentPatcher(), cluster.open_objects()
+    shard, objects = InMemoryShard(), cluster.open_objects()
     records = [create_record(f"u{index}", 0) for index in range(8000)]
     shard.ingest([record | {"text": f"{record['text']} <{record['user_id']}>"} for record in records])
     shard.train()
@@ -205,22 +252,25 @@ async def test_stores_purge_a_real_segment_and_repair_a_lost_base(cluster: Store
     shard.train()
     shard.rewrite()
     (reference,) = shard.read_manifest().list_segments()
-    patcher.add_base(base, shard.objects.get(base))
-    patch = patcher.create_patch(reference, data := shard.objects.get(reference))
+    data = shard.objects.get(reference)
     await objects.put(base.key, shard.objects.get(base))
     await wait_until_async(lambda: len(cluster.list_holders(base.key)) == 3)
-    await objects.put_group([(reference, data)], IoClass.PURGE, [patch])
+    await objects.put_group([(reference, data)], IoClass.PURGE, shard.objects.patches)
     await wait_until_async(lambda: len(cluster.list_holders(reference.key)) == 3)
+    inodes = [cluster.get_path(index, base.key).stat().st_ino for index in range(3)]
+    assert all(read_assembled_file(cluster.get_path(index, reference.key)) == data for index in range(3))
+    next(cluster.get_path(2, reference.key).parent.glob("*~*")).unlink()
+    assert await cluster.open_objects(2).get(reference) == data
 
     await cluster.sweep(last_attempt_id=100, shards=[await put_shard(objects, 100, [reference])])
 
-    for index in range(3):
+    for index in range(2):
         path = cluster.get_path(index, reference.key)
-        assert path.stat().st_size < len(data) / 4 and read_assembled_file(path) == data
+        assert path.stat().st_ino == inodes[index] and path.read_bytes() == data
         stored_data = b"".join(map(Path.read_bytes, list_files(path.parent)))
         assert b"<u3>" in stored_data and b"<u1>" not in stored_data and b"<u2>" not in stored_data
-    next(path.parent.glob("*~")).unlink()
-    assert await cluster.open_objects(2).get(reference) == data
+    path = cluster.get_path(2, reference.key)
+    assert b"<u1>" not in b"".join(map(Path.read_bytes, list_files(path.parent)))
     await cluster.stop_nodes(2)
     await cluster.start_nodes(2)
     await wait_until_async(lambda: path.read_bytes() == data)

@@ -1,72 +1,75 @@
-"""The segment object: consecutive records of one shard, in training order, as a Parquet file.
+"""The segment object: consecutive records of one shard, in training order.
 
-A training index lies between the last column chunk and the footer, where Parquet readers ignore it: its blocks, its
-header (MessagePack), and the size of the header (uint32). With it, a retrain needs no Parquet decoding. It locates the
-texts or features inside their one uncompressed page, repeats the lengths and labels, and holds the hashes.
+Each record is one range of bytes, so a purge *clears* it, by overwriting it with zeros, and moves no other byte
+(journal/decisions/purge-in-place.md). A segment consists of:
 
-Format 2 is written only for records with extra fields (`extra_fields.py`), or without `label`. The index has each
-distinct value of `labels` once, and for each row its number.
+    MAGIC, the size of the header (uint32), the header (MessagePack)
+    the number of remaining rows, as that many bytes of 1, and zeros up to a multiple of 8 bytes
+    the user filter: the first word of each distinct user hash, in ascending order
+    each distinct value of the column `labels`, with a newline between them
+    the rows (`packed_rows.py`), and PADDING_BYTES of zeros
 
-Each distinct user hash is stored once, in ascending order. The block of their first words is the user filter, with
-which an erasure finds the affected segments without reading their records. See journal/decisions/segment-format.md.
+With the user filter, an erasure finds the affected segments without reading their records. A purge also clears each
+of its words, and each value of `labels`, to which no remaining row refers. It lowers the number of rows by
+clearing too. A restore without a digest needs that number to tell a cleared row from one that a disk has lost.
 """
 
 import functools
 from collections.abc import Sequence
-from typing import Annotated
+from typing import Annotated, Protocol
 
 import msgspec
 import numpy as np
 import pyarrow as pa
-import pyarrow.parquet as pq
 from blake3 import blake3
 
 from expunge.config import EnsembleConfig
-from expunge.data.kernels.columns import create_hash_column, get_contiguous_array, get_hashes, get_packed_values
-from expunge.data.kernels.packed_integers import pack_integers, unpack_integers, unpack_offsets, unpack_word_pairs
-from expunge.data.objects.batches import get_batch_schema
-from expunge.data.records.extra_fields import (
-    EXTRA_FEATURES_FIELD,
-    append_extra_columns,
-    has_extra_values,
-    list_extra_columns,
+from expunge.data.kernels import packed_rows
+from expunge.data.kernels.columns import (
+    create_hash_column,
+    get_contiguous_array,
+    get_hashes,
+    get_microseconds,
+    get_packed_values,
+    get_validity,
 )
-from expunge.data.records.schema import REVISION_FIELD, get_revisions
+from expunge.data.kernels.packed_rows import HASH_BYTES, PADDING_BYTES, STRING_COUNT
+from expunge.data.objects.batches import get_batch_schema
+from expunge.data.objects.cleared_ranges import encode_ranges
+from expunge.data.records.extra_fields import get_packed_extra_features, list_extra_columns
+from expunge.data.records.schema import REVISION_FIELD, TIMESTAMP_TYPE, get_revisions
 from expunge.errors import InvariantError
 from expunge.format_versions import SEGMENT_FORMAT
 from expunge.formats import ByteRange, Message
+from expunge.migrations.segment_v1 import PARQUET_MAGIC, SegmentReaderV1
 
-_NULLABLE_FIELDS = ("record_id", "created_at")
-# In the block `label`.
+MAGIC = b"EXPSEGMT"
+_HEADER_OFFSET = len(MAGIC) + 4
+# In the field `label`.
 _NULL_LABEL = 2
-# Starts the name of an empty block for each extra column that is stored.
-_EXTRA_PREFIX = "extra/"
-# Only the ids are compressed, because every retrain reads the text.
-_COMPRESSION = {"user_id": "zstd", "record_id": "zstd"}
-_MAX_PAGE_BYTES = 2**30
-# A Parquet file ends with the size of its footer and a magic number.
-_SIZE_BYTES = 4
-_TRAILER_BYTES = _SIZE_BYTES + 4
-_ALIGNMENT = 16
-_Unsigned = Annotated[int, msgspec.Meta(ge=0, lt=2**62)]
+# Ends the name of the field that is 1 if a column is not null.
+_VALIDITY_SUFFIX = "/is_valid"
+_EXTRA_FEATURES = "extra_features"
+_Count = Annotated[int, msgspec.Meta(ge=0, lt=2**32)]
+# The bit offset, the width and the minimum. The limits keep a read within PADDING_BYTES of the row's start.
+_Field = tuple[
+    Annotated[int, msgspec.Meta(ge=1, le=8 * (PADDING_BYTES - 8))],
+    Annotated[int, msgspec.Meta(ge=0, lt=64)],
+    Annotated[int, msgspec.Meta(ge=-(2**63), le=2**63 - 1)],
+]
 
 
-class _Block(Message, frozen=True):
-    """A range of the file. Packed integers have a `minimum` and a `width`."""
-
-    offset: _Unsigned
-    size: _Unsigned
-    minimum: _Unsigned = 0
-    width: int = 0
-
-
-class _Header(Message, frozen=True, omit_defaults=True):
+class _Header(Message, frozen=True):
     format_version: int
-    row_count: int
-    # By the name of a column, with a suffix for its further blocks. Other columns are decoded from Parquet.
-    blocks: dict[str, _Block]
-    # The column `revision` is stored only if it has a value above 0.
-    has_revisions: bool = False
+    # The counts include what has been cleared.
+    row_count: _Count
+    user_count: _Count
+    labels_size: _Count
+    # The columns that are strings in each row, the input first. The field of the same name has their size.
+    string_names: list[str]
+    # `label`, `user_hash` (the index in the user filter), those sizes, and then the other integers.
+    fields: dict[str, _Field]
+    extra_columns: list[str]
 
 
 _HEADER_DECODER = msgspec.msgpack.Decoder(_Header)
@@ -85,12 +88,12 @@ def get_filter_keys(user_hashes: np.ndarray) -> np.ndarray:
 
 def may_contain_users(user_filter: bytes | memoryview, filter_keys: np.ndarray) -> bool:
     """Return whether the segment may hold a user of `filter_keys`. There are no false negatives."""
-    stored_keys = np.frombuffer(user_filter, np.uint64)
+    stored_keys = np.maximum.accumulate(np.frombuffer(user_filter, np.uint64))  # A cleared word repeats the last one.
     return bool((stored_keys.take(stored_keys.searchsorted(filter_keys), mode="clip") == filter_keys).any())
 
 
-def _find_footer(data: bytes | memoryview) -> int:
-    return len(data) - _TRAILER_BYTES - int.from_bytes(data[-_TRAILER_BYTES:][:_SIZE_BYTES], "little")
+def describe_user_filter(data: memoryview, offset: int, size: int) -> ByteRange:
+    return ByteRange(offset, size, blake3(data[offset : offset + size]).digest())
 
 
 def _deduplicate_hashes(hashes: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
@@ -104,195 +107,240 @@ def _deduplicate_hashes(hashes: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
     return hashes.compress(is_first, axis=0), indexes
 
 
-def _write_parquet(table: pa.Table) -> tuple[np.ndarray, pq.FileMetaData]:
-    string_fields = [field.name for field in table.schema if field.type == pa.large_string() and field.name != "labels"]
-    nullable_fields = (*_NULLABLE_FIELDS, *list_extra_columns(table), *(["label"] if table["label"].null_count else []))
-    # A required column has no definition levels to encode.
-    schema = pa.schema([field.with_nullable(field.name in nullable_fields) for field in table.schema])
-    sink, collected_metadata = pa.BufferOutputStream(), list[pq.FileMetaData]()
-    pq.write_table(
-        pa.Table.from_arrays(table.columns, schema=schema),
-        sink,
-        row_group_size=table.num_rows,
-        max_rows_per_page=table.num_rows,
-        write_batch_size=table.num_rows,
-        data_page_size=_MAX_PAGE_BYTES,
-        compression={name: _COMPRESSION.get(name, "none") for name in table.column_names},
-        use_dictionary=["label", "labels", "batch_number"],
-        column_encoding=dict.fromkeys(string_fields, "DELTA_LENGTH_BYTE_ARRAY") | {"created_at": "DELTA_BINARY_PACKED"},
-        # Statistics would copy ids and message text into the footer.
-        write_statistics=False,
-        metadata_collector=collected_metadata,
-    )
-    return np.frombuffer(sink.getvalue(), np.uint8), collected_metadata[0]
+def _count_field_bytes(fields: np.ndarray) -> int:
+    return (int((fields[:, 0] + fields[:, 1]).max()) + 7) // 8
 
 
-class _SegmentWriter:
-    def __init__(self, table: pa.Table) -> None:
-        self.blocks: dict[str, _Block] = {}
-        if extra_columns := list_extra_columns(table):
-            table = append_extra_columns(table.drop_columns(extra_columns), table)
-        self._table = table
-        self._has_revisions = bool(get_revisions(table).any())
-        unused_columns = [] if self._has_revisions else ["revision"]
-        self._parquet_table = table.drop_columns(["user_hash", "record_hash", *unused_columns])
-        self._file, self._metadata = _write_parquet(self._parquet_table)
-        self._footer_offset = self._size = _find_footer(self._file.data)
-        self._parts = [self._file[: self._footer_offset]]
-
-    def encode(self) -> memoryview:
-        table = self._table
-        self._add_inputs("text" if "text" in table.column_names else "features")
-        self._add_labels()
-        self._add_block("record_hash", get_hashes(table["record_hash"]))
-        user_hashes, indexes = _deduplicate_hashes(get_hashes(table["user_hash"]))
-        self._add_block("user_hash", *pack_integers(indexes))
-        self._add_block("user_hash/0", user_hashes[:, 0])
-        self._add_block("user_hash/1", user_hashes[:, 1])
-        format_version = SEGMENT_FORMAT.version if has_extra_values(table) else SEGMENT_FORMAT.oldest_version
-        header = msgspec.msgpack.encode(_Header(format_version, table.num_rows, self.blocks, self._has_revisions))
-        suffix = np.frombuffer(header + len(header).to_bytes(_SIZE_BYTES, "little"), np.uint8)
-        return np.concatenate([*self._parts, suffix, self._file[self._footer_offset :]]).data
-
-    def _add_labels(self) -> None:
-        column = self._table["label"]
-        labels = column.fill_null(_NULL_LABEL) if column.null_count else column
-        self._add_block("label", *pack_integers(np.asarray(labels, np.int64)))
-        self.blocks |= {_EXTRA_PREFIX + name: _Block(0, 0) for name in list_extra_columns(self._table)}
-        if "labels" in self._table.column_names:
-            encoded = get_contiguous_array(self._table["labels"]).fill_null("").dictionary_encode()
-            self._add_block("labels", *pack_integers(np.asarray(encoded.indices, np.int64)))
-            values = "\n".join(encoded.dictionary.to_pylist()).encode()
-            self._add_block("labels/values", np.frombuffer(values, np.uint8))
-
-    def _add_inputs(self, name: str) -> None:
-        """Locate the values of a column, which end its page. A column that needed several pages gets no block."""
-        data, offsets = get_packed_values(self._table[name])
-        data = data[offsets[0] : offsets[-1]]
-        chunk = self._metadata.row_group(0).column(self._parquet_table.column_names.index(name))
-        end = chunk.data_page_offset + chunk.total_compressed_size
-        if pa.py_buffer(self._file[max(0, end - len(data)) : end]).equals(pa.py_buffer(data)):
-            self.blocks[name] = _Block(end - len(data), len(data))
-            self._add_block(f"{name}/lengths", *pack_integers(offsets[1:] - offsets[:-1]))
-
-    def _add_block(self, name: str, values: np.ndarray, minimum: int = 0, width: int = 0) -> None:
-        padding = np.zeros(-self._size % _ALIGNMENT, np.uint8)
-        self.blocks[name] = _Block(self._size + len(padding), values.nbytes, minimum, width)
-        self._parts += [padding, values.ravel().view(np.uint8)]
-        self._size += len(padding) + values.nbytes
+def _fill_nulls(values: np.ndarray, is_valid: np.ndarray) -> np.ndarray:
+    """A null takes the lowest valid value, so that it does not widen the field."""
+    return values if is_valid.all() or not is_valid.any() else np.where(is_valid, values, values[is_valid].min())
 
 
 def encode_segment(table: pa.Table) -> tuple[memoryview, ByteRange]:
     """Return the segment for a non-empty `table` in the segment schema, and the range of its user filter."""
-    writer = _SegmentWriter(table)
-    segment = writer.encode()
-    offset, size = writer.blocks["user_hash/0"].offset, writer.blocks["user_hash/0"].size
-    return segment, ByteRange(offset, size, blake3(segment[offset : offset + size]).digest())
+    extra_columns = [name for name in list_extra_columns(table) if table[name].null_count < table.num_rows]
+    input_name = "text" if "text" in table.column_names else "features"
+    strings = {name: get_packed_values(table[name]) for name in (input_name, "user_id", "record_id")}
+    strings[_EXTRA_FEATURES] = np.empty(0, np.uint8), np.zeros(table.num_rows + 1, np.int64)
+    if "features" in extra_columns:
+        strings[_EXTRA_FEATURES] = get_packed_values(get_packed_extra_features(table))
+    user_hashes, labels = get_hashes(table["user_hash"]), table["label"]
+    distinct_users, user_indexes = _deduplicate_hashes(user_hashes)
+    columns = {
+        "label": np.asarray(labels.fill_null(_NULL_LABEL) if labels.null_count else labels),
+        "user_hash": user_indexes,
+        **{name: np.diff(offsets) for name, (_, offsets) in strings.items()},
+        "batch_number": np.asarray(table["batch_number"]),
+        "revision": get_revisions(table),
+        "created_at": _fill_nulls(get_microseconds(table["created_at"]), get_validity(table["created_at"])),
+    }
+    label_values = b""
+    if "labels" in extra_columns:
+        encoded = get_contiguous_array(table["labels"]).fill_null("").dictionary_encode()
+        columns["labels"] = np.asarray(encoded.indices)
+        label_values = "\n".join(encoded.dictionary.to_pylist()).encode()
+    if "weight" in extra_columns:
+        weight_bits = np.asarray(table["weight"].fill_null(0)).view(np.uint32)
+        columns["weight"] = _fill_nulls(weight_bits, get_validity(table["weight"]))
+    for name in ("record_id", "created_at", *(name for name in extra_columns if name != "labels")):
+        columns[name + _VALIDITY_SUFFIX] = get_validity(table[name])
+    fields = packed_rows.create_fields(list(columns.values()))
+
+    named_fields = dict(zip(columns, fields.tolist(), strict=True))
+    counts = table.num_rows, len(distinct_users), len(label_values)
+    header = msgspec.msgpack.encode(
+        _Header(SEGMENT_FORMAT.version, *counts, list(strings), named_fields, extra_columns)
+    )
+    header = MAGIC + len(header).to_bytes(4, "little") + header + b"\1" * table.num_rows
+    header += bytes(-len(header) % 8)
+    prefix = b"".join([header, distinct_users[:, 0].tobytes(), label_values])
+
+    field_bytes = _count_field_bytes(fields)
+    row_sizes = sum((columns[name] for name in strings), np.int64(field_bytes + HASH_BYTES))
+    row_ends = len(prefix) + np.cumsum(row_sizes)
+    data, starts = np.zeros(row_ends[-1] + PADDING_BYTES, np.uint8), row_ends - row_sizes
+    data[: len(prefix)] = np.frombuffer(prefix, np.uint8)
+    packed_rows.write_fields(data, starts, fields, np.array(list(columns.values()), np.int64))
+    starts += field_bytes
+    hashes = np.column_stack([get_hashes(table["record_hash"]), user_hashes[:, 1]]).ravel().view(np.uint8)
+    for values, offsets in [(hashes, np.arange(0, len(hashes) + 1, HASH_BYTES)), *strings.values()]:
+        packed_rows.write_strings(data, starts, values, offsets)
+        starts += np.diff(offsets)
+    return data.data, describe_user_filter(data.data, len(header), 8 * len(distinct_users))
 
 
-class SegmentReader:
-    """Reads a segment that was verified against its digest. The results may refer to `data`."""
+class SegmentReader(Protocol):
+    """Reads the remaining records of a segment that was verified against its digest."""
 
-    def __init__(self, data: bytes | memoryview) -> None:
-        end = _find_footer(data) - _SIZE_BYTES
-        try:
-            header = _HEADER_DECODER.decode(data[end - int.from_bytes(data[end : end + _SIZE_BYTES], "little") : end])
-        except msgspec.DecodeError as error:
-            raise InvariantError(f"a segment does not have format version {SEGMENT_FORMAT.version}") from error
-        SEGMENT_FORMAT.check_version(header.format_version, "a segment")
-        # The kernels check no bounds, and read up to 8 bytes after the packed integers.
-        if not 0 < header.row_count <= end or not all(
-            0 <= block.width <= 64 and header.row_count * block.width <= 8 * block.size <= 8 * (end - block.offset)
-            for block in header.blocks.values()
-        ):
-            raise InvariantError(f"the index of a segment points outside its {len(data)} bytes")
-        self.row_count = header.row_count
-        self.has_revisions = header.has_revisions
-        # Whether a record has an extra field, or lacks `label`.
-        self.has_extra_values = header.format_version > SEGMENT_FORMAT.oldest_version
-        self._extra_columns = [name.removeprefix(_EXTRA_PREFIX) for name in header.blocks if _EXTRA_PREFIX in name]
-        self._blocks = header.blocks
-        self._data = data
-        self._file = np.frombuffer(data, np.uint8)
-
-    def has_indexed_column(self, name: str) -> bool:
-        return name in self._blocks
+    row_count: int
+    # If false, every revision is 0.
+    has_revisions: bool
+    # If false, every record has `label` and no extra field.
+    has_extra_values: bool
 
     def read_texts(self) -> tuple[np.ndarray, np.ndarray]:
-        """Return the bytes and the offsets of the indexed column `text`."""
-        data, block = self._get_block("text"), self._blocks["text/lengths"]
-        offsets = unpack_offsets(self._file[block.offset :], self.row_count, block.minimum, block.width)
-        if block.width > 32 or block.minimum > len(data) or offsets[-1] != len(data):
-            raise InvariantError(f"the lengths of a segment's texts do not add up to {len(data)} bytes")
-        return data, offsets
+        """Return the bytes and the offsets of the column `text`."""
 
     def read_features(self) -> np.ndarray:
-        """Return the indexed column `features` as an aligned copy, float32[row_count, feature_count]."""
-        return self._get_block("features").copy().view(np.float32).reshape(self.row_count, -1)
+        """Return the input `features`, as float32[row_count, feature_count]."""
 
     def read_labels(self) -> np.ndarray:
-        """Return the block `label`. Only with `has_extra_values` may it hold _NULL_LABEL."""
-        return self._read_integers("label").astype(np.int8)
-
-    def read_user_hashes(self) -> np.ndarray:
-        block, words = self._blocks["user_hash"], (self._get_block("user_hash/0"), self._get_block("user_hash/1"))
-        hashes: np.ndarray = unpack_word_pairs(
-            self._file[block.offset :], self.row_count, block.minimum, block.width, *words
-        )
-        return hashes
+        """Return the column `label`, unless `has_extra_values`."""
 
     def read_distinct_users(self) -> np.ndarray:
-        """Return the user hashes, of which `read_user_indexes` selects one for each row."""
-        return np.column_stack([self._get_block(f"user_hash/{word}").view(np.uint64) for word in range(2)])
+        """Return the user hashes, of which `read_user_indexes` selects one for each row. Some may have no row."""
 
-    def read_user_indexes(self) -> np.ndarray:
-        return self._read_integers("user_hash")
+    def read_user_indexes(self) -> np.ndarray: ...
 
-    def get_record_hashes(self) -> np.ndarray:
-        return self._get_block("record_hash").view(np.uint64).reshape(self.row_count, 2)
+    def get_record_hashes(self) -> np.ndarray: ...
 
     def read_table(self, columns: Sequence[str], *, keeps_label_dictionary: bool = False) -> pa.Table:
         """With `label`, the extra columns follow. `keeps_label_dictionary` returns `labels` as a dictionary array."""
-        columns = [*columns, *(self._extra_columns if "label" in columns else ())]
-        arrays = {name: self._read_indexed_column(name) for name in columns if name in self._blocks}
+
+
+class RowSegmentReader:
+    """The SegmentReader of the current format. Its results do not refer to `data`."""
+
+    def __init__(self, data: bytes | memoryview) -> None:
+        header_end = _HEADER_OFFSET + int.from_bytes(data[len(MAGIC) : _HEADER_OFFSET], "little")
+        try:
+            header = _HEADER_DECODER.decode(data[_HEADER_OFFSET:header_end] if data[: len(MAGIC)] == MAGIC else b"")
+        except msgspec.DecodeError as error:
+            raise InvariantError(f"a segment does not have format version {SEGMENT_FORMAT.version}") from error
+        SEGMENT_FORMAT.check_version(header.format_version, "a segment")
+        self.data = np.frombuffer(data, np.uint8)
+        self._header = header
+        self._field_names = list(header.fields)
+        self._fields = np.array(list(header.fields.values()), np.int64)
+        self._count_offset, count_end = header_end, header_end + header.row_count
+        self._filter_offset = count_end + -count_end % 8
+        self._labels_offset = self._filter_offset + 8 * header.user_count
+        self._rows_offset = self._labels_offset + header.labels_size
+        if (
+            self._rows_offset > len(data)
+            or len(header.string_names) != STRING_COUNT
+            or self._field_names[: 2 + STRING_COUNT] != ["label", "user_hash", *header.string_names]
+        ):
+            raise InvariantError(f"the header of a segment does not describe its {len(data)} bytes")
+        self._field_bytes = _count_field_bytes(self._fields)
+        user_words = self.data[self._filter_offset : self._labels_offset].view(np.uint64)
+        try:
+            self._starts, *self._inputs, self._labels, self._record_hashes, self._user_indexes, self._users = (
+                packed_rows.scan_rows(
+                    self.data,
+                    self._rows_offset,
+                    self._fields,
+                    self._field_bytes,
+                    header.row_count,
+                    user_words,
+                )
+            )
+        except IndexError as error:
+            raise InvariantError(f"a row of a segment points outside its {len(data)} bytes") from error
+        self.row_count, expected_count = len(self._starts), np.count_nonzero(self.data[header_end:count_end])
+        if not 0 < self.row_count == expected_count:
+            raise InvariantError(f"a segment has {self.row_count} rows, expected {expected_count}")
+        self.has_revisions = any(header.fields["revision"][1:])
+        self.has_extra_values = bool(header.extra_columns) or header.fields["label"][1:] not in ((0, 0), (0, 1), (1, 0))
+
+    def read_texts(self) -> tuple[np.ndarray, np.ndarray]:
+        return self._inputs[0], self._inputs[1]
+
+    def read_features(self) -> np.ndarray:
+        return np.reshape(self._inputs[0].view(np.float32), (self.row_count, -1))
+
+    def read_labels(self) -> np.ndarray:
+        return np.asarray(self._labels)
+
+    def read_distinct_users(self) -> np.ndarray:
+        return np.asarray(self._users)
+
+    def read_user_indexes(self) -> np.ndarray:
+        return np.asarray(self._user_indexes)
+
+    def get_record_hashes(self) -> np.ndarray:
+        return np.asarray(self._record_hashes)
+
+    def read_table(self, columns: Sequence[str], *, keeps_label_dictionary: bool = False) -> pa.Table:
+        columns = [*columns, *(self._header.extra_columns if "label" in columns else ())]
+        arrays = {name: self._read_column(name) for name in columns}
         if "labels" in arrays and not keeps_label_dictionary:
             arrays["labels"] = arrays["labels"].dictionary_decode()
-        if "revision" in columns and not self.has_revisions:
-            arrays["revision"] = pa.array(np.zeros(self.row_count, np.int64))
-        if parquet_columns := [name for name in columns if name not in arrays]:
-            file = pq.ParquetFile(pa.BufferReader(self._data), pre_buffer=False)
-            table = file.read(parquet_columns, use_threads=False)
-            arrays.update(zip(table.column_names, table.columns, strict=True))
-            if "features" in self._extra_columns and "features" in arrays:
-                arrays["features"] = arrays["features"].cast(EXTRA_FEATURES_FIELD.type)
-        return pa.Table.from_arrays([arrays[name] for name in columns], names=list(columns))
+        return pa.Table.from_arrays([arrays[name] for name in columns], names=columns)
 
-    def _read_indexed_column(self, name: str) -> pa.Array:
-        if name == "labels":
-            values = [value or None for value in self._get_block("labels/values").tobytes().decode().split("\n")]
-            return pa.DictionaryArray.from_arrays(self._read_integers(name), pa.array(values, pa.large_string()))
-        if name == "label" and self.has_extra_values:
-            labels = self.read_labels()
-            return pa.array(labels, mask=labels == _NULL_LABEL)
-        if name == "label":
-            return pa.Array.from_buffers(pa.int8(), self.row_count, [None, pa.py_buffer(self.read_labels())])
-        if name == "features":
-            features = self.read_features()
-            return pa.FixedSizeListArray.from_arrays(pa.array(features.ravel()), features.shape[1])
-        if name == "text":
-            data, offsets = map(pa.py_buffer, self.read_texts())
-            return pa.Array.from_buffers(pa.large_string(), self.row_count, [None, offsets, data])
-        return create_hash_column(self.read_user_hashes() if name == "user_hash" else self.get_record_hashes())
+    def list_cleared_ranges(self, rows: np.ndarray) -> tuple[bytes, int]:
+        """Return the ranges to clear in order to remove `rows`, and the size of the rows that then remain."""
+        sizes = self._field_bytes + HASH_BYTES + np.sum(list(map(self._read_field, self._header.string_names)), axis=0)
+        ranges = [np.column_stack([self._starts[rows], self._starts[rows] + sizes[rows]])]
+        ranges.append(self._count_offset + np.array([[self.row_count - len(rows), self.row_count]]))
+        word_starts = self._filter_offset + 8 * _find_unused_entries(self._user_indexes, rows)
+        ranges.append(np.column_stack([word_starts, word_starts + 8]))
+        if "labels" in self._header.fields:
+            value_sizes = np.array([len(value) for value in self._list_label_values()])
+            value_ends = self._labels_offset + np.cumsum(value_sizes + 1) - 1
+            indexes = _find_unused_entries(self._read_field("labels"), rows)
+            ranges.append(np.column_stack([value_ends - value_sizes, value_ends])[indexes])
+        return encode_ranges(np.concatenate(ranges)), int(sizes.sum() - sizes[rows].sum())
 
-    def _get_block(self, name: str) -> np.ndarray:
-        block = self._blocks[name]
-        return self._file[block.offset : block.offset + block.size]
+    def count_row_bytes(self) -> int:
+        """Return the size of all rows, including the cleared ones."""
+        return len(self.data) - self._rows_offset - PADDING_BYTES
 
-    def _read_integers(self, name: str) -> np.ndarray:
-        block = self._blocks[name]
-        values: np.ndarray = unpack_integers(self._file[block.offset :], self.row_count, block.minimum, block.width)
-        return values
+    def _list_label_values(self) -> list[bytes]:
+        return self.data[self._labels_offset : self._rows_offset].tobytes().split(b"\n")
+
+    def _read_field(self, name: str) -> np.ndarray:
+        return np.asarray(packed_rows.read_field(self.data, self._starts, self._fields, self._field_names.index(name)))
+
+    def _read_strings(self, name: str) -> tuple[np.ndarray, np.ndarray]:
+        if not (earlier_names := self._header.string_names[: self._header.string_names.index(name)]):
+            return self.read_texts()
+        starts = sum(map(self._read_field, earlier_names), self._starts + self._field_bytes + HASH_BYTES)
+        values, offsets = packed_rows.read_strings(self.data, starts, self._read_field(name))
+        return values, offsets
+
+    def _create_array(self, name: str, data_type: pa.DataType, *buffers: np.ndarray) -> pa.Array:
+        validity = None
+        if self._header.fields.get(name + _VALIDITY_SUFFIX, (0, 0, 1))[1:] != (0, 1):
+            validity = pa.py_buffer(np.packbits(self._read_field(name + _VALIDITY_SUFFIX), bitorder="little"))
+        return pa.Array.from_buffers(data_type, self.row_count, [validity, *map(pa.py_buffer, buffers)])
+
+    def _read_column(self, name: str) -> pa.Array:
+        match name:
+            case "label" if self.has_extra_values:
+                return pa.array(self._labels, mask=self._labels == _NULL_LABEL)
+            case "label":
+                return self._create_array(name, pa.int8(), self._labels)
+            case "labels":
+                values = [value.strip(b"\0").decode() or None for value in self._list_label_values()]
+                return pa.DictionaryArray.from_arrays(self._read_field(name), pa.array(values, pa.large_string()))
+            case "user_hash":
+                return create_hash_column(self._users.take(self._user_indexes, axis=0))
+            case "record_hash":
+                return create_hash_column(self._record_hashes)
+            case "features" if name in self._header.extra_columns:
+                data, offsets = self._read_strings(_EXTRA_FEATURES)
+                is_null = pa.array(self._read_field(name + _VALIDITY_SUFFIX) == 0)
+                return pa.LargeListArray.from_arrays(offsets // 4, data.view(np.float32), mask=is_null)
+            case "features":
+                features = self.read_features()
+                return pa.FixedSizeListArray.from_arrays(pa.array(features.ravel()), features.shape[1])
+            case "weight":
+                return self._create_array(name, pa.float32(), self._read_field(name).astype(np.uint32))
+            case _ if name in self._header.string_names:
+                return self._create_array(name, pa.large_string(), *self._read_strings(name)[::-1])
+        return self._create_array(name, TIMESTAMP_TYPE if name == "created_at" else pa.int64(), self._read_field(name))
+
+
+def _find_unused_entries(indexes: np.ndarray, rows: np.ndarray) -> np.ndarray:
+    """Return the distinct values that `indexes` has only at `rows`."""
+    values, counts = np.unique(indexes[rows], return_counts=True)
+    return np.asarray(values[np.bincount(indexes)[values] == counts])
+
+
+def open_segment(data: bytes | memoryview) -> SegmentReader:
+    return SegmentReaderV1(data) if data[: len(PARQUET_MAGIC)] == PARQUET_MAGIC else RowSegmentReader(data)
 
 
 def decode_segment(data: bytes | memoryview, columns: Sequence[str]) -> pa.Table:
-    return SegmentReader(data).read_table(columns)
+    return open_segment(data).read_table(columns)

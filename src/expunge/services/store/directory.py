@@ -14,13 +14,14 @@ import os
 import shutil
 import time
 from collections import Counter, defaultdict
-from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
 from msgspec.structs import replace
 
 from expunge.data.objects.checksums import matches_digest
+from expunge.data.objects.cleared_ranges import ObjectPatch
 from expunge.data.objects.object_kinds import is_copied_batch_key
 from expunge.errors import AttemptClosedError, DiskFullError, InvalidInputError, UnavailableError
 from expunge.formats import BATCH_GROUP, ObjectReference
@@ -32,7 +33,7 @@ from expunge.services.store.references import References, get_group
 from expunge.storage.disk.durability import Pacing, create_disk_error
 from expunge.storage.objects.files import CorruptCopyError, get_object_path
 from expunge.storage.objects.io_classes import IoClass
-from expunge.storage.objects.protocol import ObjectGroup, ObjectPatch, ObjectRange, get_whole_range
+from expunge.storage.objects.protocol import ObjectGroup, ObjectRange, get_whole_range
 
 logger = logging.getLogger(__name__)
 
@@ -206,18 +207,22 @@ class ObjectDirectory:
         return True
 
     async def write_group(
-        self, objects: ObjectGroup, io_class: IoClass | None, patches: Sequence[ObjectPatch] = ()
+        self,
+        objects: ObjectGroup,
+        io_class: IoClass | None,
+        patches: Mapping[ObjectReference, ObjectPatch] | None = None,
     ) -> None:
         """Store copies in order, unless the current view makes one garbage. Without `io_class`, they are not synced.
 
-        `patches` is empty, or has the patch that produced each object. Cancellation does not stop the write.
+        The objects of the verified `patches` precede `objects`. Cancellation does not stop the write.
         """
-        sizes = {reference.key: reference.size for reference, _ in objects}
-        if len(sizes) != len(objects) or len(set(map(get_group, sizes))) != 1:
+        references = [*(patches or ()), *(reference for reference, _ in objects)]
+        sizes = {reference.key: reference.size for reference in references}
+        if len(sizes) != len(references) or len(set(map(get_group, sizes))) != 1:
             raise InvalidInputError("the written keys must be distinct, and belong to one group")
         await self._wait_for_keys(sizes)
         # No await lies between this check and the registration of the operation, for which a later sweep waits.
-        for reference, _ in objects:
+        for reference in references:
             self._check_write(reference)
         total_size = sum(sizes.values())
         self.check_free_space(replace(reference, size=total_size))

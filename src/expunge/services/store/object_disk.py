@@ -6,14 +6,15 @@ import logging
 import os
 import threading
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from expunge.data.objects.cleared_ranges import ObjectPatch
 from expunge.data.objects.object_kinds import ObjectKind, get_object_kind
 from expunge.formats import BATCH_GROUP, ObjectReference
 from expunge.services.store.io_scheduler import THREAD_COUNT, IoScheduler
-from expunge.services.store.overlay_files import link_base, trim_bases
+from expunge.services.store.overlay_files import apply_patch, clear_bases, write_overlays
 from expunge.storage.disk.durability import (
     MAX_STEP_BYTES,
     SYNC_COST_BYTES,
@@ -36,9 +37,8 @@ from expunge.storage.objects.files import (
 )
 from expunge.storage.objects.interface import check_digest
 from expunge.storage.objects.io_classes import IoClass
-from expunge.storage.objects.overlays import BASE_SEPARATOR, read_layout
-from expunge.storage.objects.patches import apply_patch
-from expunge.storage.objects.protocol import ObjectGroup, ObjectPatch, ObjectRange
+from expunge.storage.objects.overlays import BASE_SEPARATOR, read_overlay
+from expunge.storage.objects.protocol import ObjectGroup, ObjectRange
 
 logger = logging.getLogger(__name__)
 
@@ -90,9 +90,10 @@ class ObjectDisk:
             self._file_groups.delete_files(str(directory), dict.fromkeys(temporary_paths, 0))
             if overlay_keys:
                 self._overlay_groups.add(directory.name)
-                trim_bases(str(directory), UNPACED)
+                clear_bases(str(directory), UNPACED)
                 for key in overlay_keys & sizes[directory.name].keys():
-                    sizes[directory.name][key], _ = read_layout(f"{self.path}/{key}")
+                    overlay = read_overlay(path := f"{self.path}/{key}")
+                    sizes[directory.name][key] = overlay.size if overlay else os.path.getsize(path)
             self._add_group(directory.name)
         return sizes
 
@@ -133,16 +134,14 @@ class ObjectDisk:
 
         return await self.scheduler.run(io_class, read_from_disk)
 
-    def apply_patches(
-        self, references: list[ObjectReference], patches: list[ObjectPatch]
-    ) -> asyncio.Future[ObjectGroup]:
-        """Return the verified objects without writing them, or raise NotFoundError."""
+    def verify_patches(self, patches: Mapping[ObjectReference, ObjectPatch]) -> asyncio.Future[None]:
+        """Raise NotFoundError unless each patch produces its object."""
 
-        def build_objects() -> ObjectGroup:
-            pairs = zip(references, patches, strict=True)
-            return [(reference, apply_patch(self.path, reference, patch)) for reference, patch in pairs]
+        def apply_patches() -> None:
+            for reference, patch in patches.items():
+                apply_patch(self.path, reference, patch)
 
-        return asyncio.get_running_loop().run_in_executor(self._cache_executor, build_objects)
+        return asyncio.get_running_loop().run_in_executor(self._cache_executor, apply_patches)
 
     def sync_file(self, key: str) -> asyncio.Future[None]:
         def sync_file_and_directory(pacing: Pacing) -> None:
@@ -154,39 +153,33 @@ class ObjectDisk:
         return self.scheduler.run(IoClass.REPAIR, sync_file_and_directory)
 
     def write_group(
-        self, group: str, objects: ObjectGroup, io_class: IoClass | None, patches: Sequence[ObjectPatch] = ()
+        self,
+        group: str,
+        objects: ObjectGroup,
+        io_class: IoClass | None,
+        patches: Mapping[ObjectReference, ObjectPatch] | None = None,
     ) -> asyncio.Future[None]:
-        """Verify and write `objects`. Without `io_class`, they are not synced. Patched ones are already verified."""
+        """Write the verified `patches`, then verify and write `objects`. Without `io_class`, they are not synced."""
         overlay_lock = self._overlay_locks[group]
 
         def write_objects(pacing: Pacing) -> None:
-            if patches:
-                with overlay_lock:
-                    self._write_overlays(group, objects, patches, pacing)
-                return
             for reference, data in objects:
                 if not reference.node:  # An object with one copy is verified when it is read.
                     check_digest(reference, data)
-            self.write_files(group, {item.key: data for item, data in objects}, pacing if io_class else None)
+            if patches:
+                with overlay_lock:
+                    self._overlay_groups.add(group)
+                    for item in write_overlays(self.path, patches, pacing):
+                        self.write_files(group, {item.key: apply_patch(self.path, item, patches[item])}, pacing)
+            if objects:
+                self.write_files(group, {item.key: data for item, data in objects}, pacing if io_class else None)
 
         loop = asyncio.get_running_loop()
         if io_class is None:
             return loop.run_in_executor(self._cache_executor, write_objects, UNPACED)
-        if io_class is IoClass.INGEST and sum(len(data) for _, data in objects) <= _MAX_UNPACED_BYTES:
+        if io_class is IoClass.INGEST and not patches and sum(len(data) for _, data in objects) <= _MAX_UNPACED_BYTES:
             return self.scheduler.run_small_write(write_objects)
         return self.scheduler.run(io_class, write_objects)
-
-    def _write_overlays(self, group: str, objects: ObjectGroup, patches: Sequence[ObjectPatch], pacing: Pacing) -> None:
-        self._overlay_groups.add(group)
-        overlays = {
-            reference.key: link_base(get_object_path(self.path, reference.key), data, patch)
-            for (reference, data), patch in zip(objects, patches, strict=True)
-            if all(key.startswith(f"{group}/") for key in patch.base_keys)
-        }
-        if any(overlays.values()):
-            with pacing.pace_step(SYNC_COST_BYTES):
-                sync_path(f"{self.path}/{group}")
-        self.write_files(group, {item.key: overlays.get(item.key) or data for item, data in objects}, pacing)
 
     def write_files(self, group: str, objects: Mapping[str, bytes | memoryview], pacing: Pacing | None) -> None:
         """Write `objects` by key and in order. Without `pacing`, they are not synced. This blocks."""
@@ -220,7 +213,7 @@ class ObjectDisk:
             with overlay_lock:
                 delete_paths(pacing)
                 if group in self._overlay_groups and os.path.exists(f"{self.path}/{group}"):
-                    trim_bases(f"{self.path}/{group}", pacing)
+                    clear_bases(f"{self.path}/{group}", pacing)
 
         overlay_lock = self._overlay_locks[group]
         has_segments = ObjectKind.SEGMENT in map(get_object_kind, sizes)

@@ -31,6 +31,7 @@ from expunge.storage.objects.protocol import (
     CacheObject,
     ConfirmCopies,
     CopySharedBuffer,
+    ObjectGroup,
     ObjectRange,
     ReportCorruptCopy,
     WriteObjects,
@@ -88,12 +89,13 @@ class ObjectService:
 
     async def _write_objects(self, request: WriteObjects) -> None:
         await self.is_swept.wait()
-        if request.patches:
-            objects = await self._directory.disk.apply_patches(request.references, request.patches)
-            return await self._directory.write_group(objects, request.io_class, request.patches)
-        bounds = itertools.accumulate((reference.size for reference in request.references), initial=0)
+        references = [reference for reference in request.references if reference.key not in request.patches]
+        bounds = itertools.accumulate((reference.size for reference in references), initial=0)
         parts = [request.data[start:end] for start, end in itertools.pairwise(bounds)]
-        objects = list(zip(request.references, parts, strict=True))
+        objects: ObjectGroup = list(zip(references, parts, strict=True))
+        if patches := {item: request.patches[item.key] for item in request.references if item.key in request.patches}:
+            await self._directory.disk.verify_patches(patches)
+            return await self._directory.write_group(objects, request.io_class, patches)
         if len(objects) == 1:
             ((reference, data),) = objects
             if reference.node and get_object_kind(reference.key) is ObjectKind.PARTIAL_COPY:

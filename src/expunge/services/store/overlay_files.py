@@ -1,146 +1,166 @@
-"""Writes a rewritten segment as an overlay of its predecessor's file, and trims that base once it is not shared.
+"""Writes purged segments as overlays of their predecessors' files, and clears such a base once it is not shared.
 
-P8: a base holds only bytes of its own object or, until it is trimmed, of the predecessor that its name states. The
-deletion of that predecessor ends only when the base is durably trimmed. The names alone tell what a crash left undone.
-See `storage/objects/overlays.py` for the files, and journal/decisions/purge-cost.md.
+P8: a base holds only bytes of its own object or of the predecessor that its name states. The deletion of that
+predecessor ends only when the base is durably cleared. The names alone tell what a crash left undone, and the overlay
+is the redo log. An interrupted write leaves each sector old or new, and both have the same remaining records.
+See `storage/objects/overlays.py` for the files, and journal/decisions/purge-in-place.md.
 
 The caller excludes the other calls for a directory, and the deletion of its files.
 """
 
 import contextlib
-import ctypes
 import os
-import sys
-from bisect import bisect_left, bisect_right
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator, Mapping
+from typing import NamedTuple
 
+from expunge.data.objects.cleared_ranges import ObjectPatch, clear_ranges, decode_ranges
+from expunge.errors import NotFoundError
+from expunge.formats import ObjectReference
 from expunge.storage.disk.durability import (
+    OPERATION_COST_BYTES,
     SYNC_COST_BYTES,
     Pacing,
     get_deletion_cost,
     replace_files,
+    sync_data,
     sync_path,
 )
+from expunge.storage.objects.files import get_object_path
+from expunge.storage.objects.interface import compute_digest
 from expunge.storage.objects.overlays import (
     BASE_SEPARATOR,
-    MAX_RUN_COUNT,
-    Run,
-    encode_overlay,
+    Overlay,
+    encode_overlays,
     get_base_path,
     open_descriptor,
-    read_layout,
+    read_object_range,
+    read_overlay,
 )
-from expunge.storage.objects.protocol import ObjectPatch
 
-# A hole of whole pages writes no data.
 _PAGE_BYTES = 4096
-# Each purge writes the earlier literals again. Beyond this share, a whole file makes the later purges cheaper.
-MAX_LITERAL_SHARE = 1 / 3
-# FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE
-_PUNCH_HOLE_MODE = 3
-_libc = ctypes.CDLL(None)
+# Changed pages that are at most this far apart are written in one operation, with the pages between them.
+MAX_GAP_BYTES = 16 * 1024
 
 
-def _select_runs(copies: list[Run], base_runs: list[Run]) -> list[Run]:
-    """Return the whole pages of a base within `copies` of the predecessor, which has `base_runs` in that base."""
-    runs, position, base_ends = list[Run](), 0, [run.offset + run.size for run in base_runs]
-    for offset, source, size in copies:
-        for base_run in base_runs[bisect_right(base_ends, source) : bisect_left(base_ends, source + size) + 1]:
-            shift = base_run.file_offset - base_run.offset
-            start = max(source, base_run.offset) + shift
-            end = min(source + size, base_run.offset + base_run.size) + shift
-            start, end = max(position, start + -start % _PAGE_BYTES), end - end % _PAGE_BYTES
-            if start < end:
-                runs.append(Run(offset + start - shift - source, start, end - start))
-                position = end
-    return runs[:MAX_RUN_COUNT]
+def apply_patch(objects_directory: str, reference: ObjectReference, patch: ObjectPatch) -> memoryview:
+    """Return the verified object, or raise NotFoundError if its base is missing or damaged here."""
+    try:
+        data = read_object_range(get_object_path(objects_directory, patch.base_key))
+    except OSError as error:
+        raise NotFoundError(f"cannot read {patch.base_key}, the base of {reference.key}") from error
+    clear_ranges(data, patch.ranges)
+    if len(data) != reference.size or compute_digest(data) != reference.digest:
+        raise NotFoundError(f"{patch.base_key}, the base of {reference.key}, is damaged")
+    return data
 
 
-def link_base(path: str, data: bytes | memoryview, patch: ObjectPatch) -> bytes | None:
-    """Link the base for the new object `data`, and return the overlay to write at `path`, or None to write `data`.
+def write_overlays(
+    objects_directory: str, patches: Mapping[ObjectReference, ObjectPatch], pacing: Pacing
+) -> list[ObjectReference]:
+    """Durably write the verified `patches` of one group as overlays. Return the objects that need a whole file."""
+    overlays, whole_objects = dict[str, Overlay](), list[ObjectReference]()
+    for reference, patch in patches.items():
+        directory, name = os.path.split(get_object_path(objects_directory, reference.key))
+        predecessor_path = get_object_path(objects_directory, patch.base_key)
+        if _link_base(f"{directory}/{name}", predecessor_path):
+            overlays[name] = Overlay(reference.size, os.path.basename(predecessor_path), patch.ranges)
+        else:
+            whole_objects.append(reference)
+    if overlays:
+        first_path, *other_paths = (f"{directory}/{name}" for name in overlays)
+        data = encode_overlays(overlays)
+        with pacing.pace_step(len(data) + 4 * SYNC_COST_BYTES):
+            sync_path(directory)
+            replace_files({first_path: data}, should_sync=True)
+            for path in other_paths:
+                os.link(first_path, path)
+            sync_path(directory)
+    return whole_objects
 
-    `patch` has produced `data`. The caller must sync the directory before it writes the overlay.
-    """
-    directory, patch_offset = os.path.dirname(path), 0
-    if sys.platform != "linux" or os.path.exists(path):
-        return None
+
+def _link_base(path: str, predecessor_path: str) -> bool:
+    directory, predecessor_name = os.path.split(predecessor_path)
     # The predecessor may have been deleted meanwhile, and some file systems have no hard links.
     with contextlib.suppress(OSError):
-        for name in map(os.path.basename, patch.base_keys):
-            size, overlay = read_layout(f"{directory}/{name}")
-            copies = [Run(offset, source - patch_offset, count) for offset, source, count in patch.copies]
-            runs = _select_runs(copies, overlay.runs if overlay else [Run(0, 0, size)])
-            if sum(run.size for run in runs) > (1 - MAX_LITERAL_SHARE) * len(data):
-                # P8: this fails for a base that is not trimmed, which holds bytes of a still older object.
-                os.link(
-                    get_base_path(f"{directory}/{name}") if overlay else f"{directory}/{name}",
-                    get_base_path(path, name),
-                )
-                return encode_overlay(data, name, runs)
-            patch_offset += size
-    return None
+        # P8: the base of an overlay holds bytes of a still older object.
+        if directory == os.path.dirname(path) and not os.path.exists(path) and not read_overlay(predecessor_path):
+            os.link(predecessor_path, get_base_path(path, predecessor_name))
+            return True
+    return False
 
 
-def trim_bases(directory: str, pacing: Pacing) -> None:
-    """Durably delete the bases that have no overlay, and trim those that have no predecessor."""
-    names, has_changed, punched_paths = set(os.listdir(directory)), False, dict[str, str]()
-    bases = [name.partition(BASE_SEPARATOR)[::2] for name in names if BASE_SEPARATOR in name]
+class _Base(NamedTuple):
+    path: str
+    object_path: str
+    ranges: bytes
+    # The start and the end of each write.
+    extents: list[list[int]]
+
+    @property
+    def cost_bytes(self) -> int:
+        return OPERATION_COST_BYTES + sum(max(end - start, OPERATION_COST_BYTES) for start, end in self.extents)
+
+
+def clear_bases(directory: str, pacing: Pacing) -> None:
+    """Durably delete the bases that have no overlay, and make each that has no predecessor the file of its object."""
+    names, has_changed, bases = set(os.listdir(directory)), False, list[_Base]()
+    name_pairs = [name.partition(BASE_SEPARATOR)[::2] for name in names if BASE_SEPARATOR in name]
     # The deletions come first, because they can leave another base with a single link.
-    for name, predecessor_name in sorted(bases, key=lambda base: base[0] in names):
-        path = f"{directory}/{name}"
-        if name in names and (not predecessor_name or predecessor_name in names):
+    for name, predecessor_name in sorted(name_pairs, key=lambda pair: pair[0] in names):
+        if name in names and predecessor_name in names:
             continue
+        path = f"{directory}/{name}"
         base_path, has_changed = get_base_path(path, predecessor_name), True
-        overlay = read_layout(path)[1] if name in names else None
-        if overlay is None or overlay.predecessor_name != predecessor_name:
-            with pacing.pace_step(get_deletion_cost(os.stat(base_path).st_size)):
-                os.unlink(base_path)
-        elif _punch_holes(base_path, overlay.runs, pacing):
-            punched_paths[base_path] = get_base_path(path)
-        else:
-            replace_files({get_base_path(path): _copy_runs(base_path, overlay.runs)}, should_sync=True, pacing=pacing)
+        overlay, status = read_overlay(path) if name in names else None, os.stat(base_path)
+        if overlay and overlay.predecessor_name == predecessor_name:
+            if status.st_nlink == 1:
+                bases.append(_Base(base_path, path, overlay.ranges, list_extents(overlay.ranges)))
+                continue
+            replace_files({path: read_object_range(path)}, should_sync=True, pacing=pacing)
+        with pacing.pace_step(get_deletion_cost(status.st_size)):
             os.unlink(base_path)
-    # With a journal, the first of these syncs commits all the holes.
-    for base_path in punched_paths:
-        with pacing.pace_step(0):
-            sync_path(base_path)
-    for base_path, trimmed_path in punched_paths.items():
-        os.replace(base_path, trimmed_path)
+    if has_changed and bases:
+        sync_path(directory)  # No other link to a cleared base may return after a power loss.
+    for step in _split_steps(bases, pacing.step_bytes):
+        with pacing.pace_step(sum(base.cost_bytes for base in step)):
+            for base in step:
+                _clear_base(base)
+    for base in bases:
+        os.replace(base.path, base.object_path)
     if has_changed:
         with pacing.pace_step(SYNC_COST_BYTES):
             sync_path(directory)
 
 
-def _iterate_gaps(runs: list[Run], file_size: int) -> Iterator[tuple[int, int]]:
-    """Yield the offset and the size of each range of whole pages that no run covers."""
-    start = 0
-    for _, end, size in (*runs, Run(0, file_size + -file_size % _PAGE_BYTES, 0)):
-        if start < end:
-            yield start, end - start
-        start = end + size
+def list_extents(ranges: bytes) -> list[list[int]]:
+    """Return the start and the end of each run of pages that is written to clear `ranges`."""
+    extents: list[list[int]] = []
+    for start, end in decode_ranges(ranges):
+        start, end = start - start % _PAGE_BYTES, end + -end % _PAGE_BYTES
+        if extents and start <= extents[-1][1] + MAX_GAP_BYTES:
+            extents[-1][1] = max(extents[-1][1], end)
+        else:
+            extents.append([start, end])
+    return extents
 
 
-def _punch_holes(base_path: str, runs: list[Run], pacing: Pacing) -> bool:
-    """Free all of a base except `runs`. Return False if it has another link, or the file system cannot."""
-    with open_descriptor(base_path, os.O_WRONLY) as descriptor:
-        status = os.fstat(descriptor)
-        if status.st_nlink != 1:
-            return False
-        with pacing.pace_step(get_deletion_cost(status.st_size) + SYNC_COST_BYTES):
-            return all(punch_hole(descriptor, *gap) for gap in _iterate_gaps(runs, status.st_size))
+def _split_steps(bases: Iterable[_Base], step_bytes: int) -> Iterator[list[_Base]]:
+    step, cost_bytes = list[_Base](), 0
+    for base in bases:
+        if step and cost_bytes + base.cost_bytes > step_bytes:
+            yield step
+            step, cost_bytes = [], 0
+        step.append(base)
+        cost_bytes += base.cost_bytes
+    if step:
+        yield step
 
 
-def punch_hole(descriptor: int, offset: int, size: int) -> bool:
-    """Return whether the range now reads as zeros."""
-    return sys.platform == "linux" and not _libc.fallocate(
-        descriptor, _PUNCH_HOLE_MODE, *map(ctypes.c_int64, (offset, size))
-    )
-
-
-def _copy_runs(base_path: str, runs: list[Run]) -> memoryview:
-    """Return the base with zeros outside `runs`."""
-    with open(base_path, "rb") as file:
-        data = memoryview(bytearray(file.read()))
-    for offset, size in _iterate_gaps(runs, len(data)):
-        data[offset : offset + size] = bytes(len(data[offset : offset + size]))
-    return data
+def _clear_base(base: _Base) -> None:
+    data = read_object_range(base.path)
+    clear_ranges(data, base.ranges)
+    with open_descriptor(base.path, os.O_WRONLY) as descriptor:
+        for start, end in base.extents:
+            while unwritten := data[start:end]:
+                start += os.pwrite(descriptor, unwritten, start)
+        sync_data(descriptor)

@@ -42,7 +42,6 @@ from expunge.services.tombstone_follower import TombstoneFollower
 from expunge.services.trainer.audit_ledger import AuditLedger
 from expunge.services.trainer.compute_lock import ComputeLock
 from expunge.services.trainer.plug_in_runner import PlugInJob, PlugInRunner, UnusableModelError, check_plug_in
-from expunge.services.trainer.segment_patches import SegmentPatcher
 from expunge.services.trainer.slot import Slot
 from expunge.storage.objects.backends import open_object_store
 from expunge.storage.objects.interface import ObjectStore
@@ -252,7 +251,6 @@ class Trainer:
                 self._local_objects,
                 self._file_executor,
                 is_inline,
-                SegmentPatcher() if job.kind == "rewrite" else None,
                 io_class,
             )
 

@@ -19,7 +19,8 @@ _FS_TOPDIR_FL = 0x20000
 # Every fsync on a disk, of etcd and the ledger too, waits for the flushes and discards in progress. Large files are
 # therefore flushed and freed in steps of at most this size (journal/decisions/disk-contention.md).
 MAX_STEP_BYTES = 4 * 1024**2
-# Volumes also limit operations. An fsync takes about three, and a standard volume allows 43 KiB for each.
+# Volumes also limit operations. A standard volume allows this much for each, and an fsync takes about three.
+OPERATION_COST_BYTES = 43 * 1024
 SYNC_COST_BYTES = 128 * 1024
 # Freeing a file's blocks costs about this fraction of writing them.
 _DELETION_COST_DIVISOR = 16
@@ -55,6 +56,14 @@ def sync_descriptor(descriptor: int) -> None:
         fcntl.fcntl(descriptor, fcntl.F_FULLFSYNC)  # fsync leaves the data in the drive's cache there.
     else:
         os.fsync(descriptor)
+
+
+def sync_data(descriptor: int) -> None:
+    """Flush bytes that were overwritten. Unlike `sync_descriptor`, this need not commit the file system's journal."""
+    if sys.platform == "darwin":
+        sync_descriptor(descriptor)
+    else:
+        os.fdatasync(descriptor)
 
 
 def sync_path(path: str | Path) -> None:

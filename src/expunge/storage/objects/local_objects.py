@@ -16,7 +16,7 @@ from expunge.errors import OverloadedError
 from expunge.formats import ObjectReference
 from expunge.models.memory_files import create_memory_descriptor
 from expunge.storage.objects.files import CorruptCopyError, get_object_path, get_objects_directory, read_file_range
-from expunge.storage.objects.overlays import get_base_path, open_descriptor
+from expunge.storage.objects.overlays import open_descriptor
 from expunge.storage.objects.partial_copies import read_partial_copy
 from expunge.storage.objects.protocol import CopySharedBuffer, ObjectRange
 from expunge.transport.rpc import RpcPool
@@ -55,16 +55,6 @@ class SharedBuffer:
         self.file.close()
 
 
-def _prefetch_path(path: str) -> bool:
-    try:
-        with open_descriptor(path) as descriptor:
-            if sys.platform == "linux":
-                os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_WILLNEED)
-    except OSError:
-        return False
-    return True
-
-
 class LocalObjects:
     """The methods that are not coroutines block, and any thread may call them."""
 
@@ -76,11 +66,13 @@ class LocalObjects:
 
     def prefetch_file(self, key: str) -> bool:
         """Start to read the file of `key` into the page cache. Return False if it cannot be opened."""
-        path = get_object_path(self._directory, key)
-        has_file = _prefetch_path(path)
-        if has_file:
-            _prefetch_path(get_base_path(path))
-        return has_file
+        try:
+            with open_descriptor(get_object_path(self._directory, key)) as descriptor:
+                if sys.platform == "linux":
+                    os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_WILLNEED)
+        except OSError:
+            return False
+        return True
 
     def read_range(self, object_range: ObjectRange) -> bytes | memoryview | None:
         """Return the verified bytes, or None if this node has no valid file."""

@@ -1,11 +1,13 @@
 """The calls that a store process answers for objects."""
 
+from collections.abc import Mapping
 from typing import TypeAlias
 
 import msgspec
 
 from expunge.catalog import Catalog, EnsembleDefinition
 from expunge.config import TrainingSpecification
+from expunge.data.objects.cleared_ranges import ObjectPatch
 from expunge.formats import Message, ObjectReference
 from expunge.protocol import Request, UnreadData
 from expunge.storage.objects.io_classes import IoClass
@@ -16,15 +18,6 @@ from expunge.transport.rpc import BulkRead, BulkRequest
 ObjectGroup: TypeAlias = list[tuple[ObjectReference, bytes | memoryview]]
 
 
-class ObjectPatch(Message, frozen=True):
-    """An object as runs of the concatenated objects `base_keys`. The bytes between those runs are `literals`."""
-
-    base_keys: list[str]
-    # The offset in the object, the offset in the bases and the size of each run, in ascending order of the first.
-    copies: list[tuple[int, int, int]]
-    literals: bytes
-
-
 class WriteObjects(BulkRequest[str], frozen=True):
     """Store objects of one group in order, and return the node's name. Raises AttemptClosedError or DiskFullError.
 
@@ -33,15 +26,19 @@ class WriteObjects(BulkRequest[str], frozen=True):
 
     references: list[ObjectReference]
     io_class: IoClass
-    # Empty, or one for each object. Raises NotFoundError, and writes nothing, if the store lacks a valid base.
-    patches: list[ObjectPatch]
-    # The joined objects, if there are no patches.
+    # By key. Raises NotFoundError, and writes nothing, if the store lacks a valid base. These objects are stored first.
+    patches: dict[str, ObjectPatch]
+    # The joined objects that have no patch.
     data: memoryview
 
 
-def create_write_request(objects: ObjectGroup, io_class: IoClass) -> WriteObjects:
-    data = objects[0][1] if len(objects) == 1 else b"".join([data for _, data in objects])
-    return WriteObjects([reference for reference, _ in objects], io_class, [], memoryview(data))
+def create_write_request(
+    objects: ObjectGroup, io_class: IoClass, patches: Mapping[str, ObjectPatch] | None = None
+) -> WriteObjects:
+    patches = dict(patches or {})
+    parts = [data for reference, data in objects if reference.key not in patches]
+    data = parts[0] if len(parts) == 1 else b"".join(parts)
+    return WriteObjects([reference for reference, _ in objects], io_class, patches, memoryview(data))
 
 
 class UploadObject(BulkRequest[None], frozen=True):

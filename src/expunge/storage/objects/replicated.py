@@ -11,16 +11,17 @@ import asyncio
 import contextlib
 import functools
 import time
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import Any
 
 from expunge.config import NodeConfig
 from expunge.control.replicas import REPLICA_COUNT, compute_quorum_size, get_placement_group
+from expunge.data.objects.cleared_ranges import ObjectPatch
 from expunge.errors import AttemptClosedError, DiskFullError, NotFoundError, UnavailableError
 from expunge.formats import ObjectReference
 from expunge.storage.objects.client import EXPECTED_BYTES_PER_SECOND, ObjectClient
 from expunge.storage.objects.io_classes import IoClass
-from expunge.storage.objects.protocol import ObjectGroup, ObjectPatch, ObjectRange, WriteObjects, create_write_request
+from expunge.storage.objects.protocol import ObjectGroup, ObjectRange, WriteObjects, create_write_request
 from expunge.transport.quorum import QuorumError, gather_quorum
 from expunge.transport.rpc import RpcPool
 
@@ -45,11 +46,11 @@ class ReplicatedObjectStore(ObjectClient):
         await super().close()
 
     async def put_group(
-        self, objects: ObjectGroup, io_class: IoClass = IoClass.INGEST, patches: Sequence[ObjectPatch] = ()
+        self, objects: ObjectGroup, io_class: IoClass = IoClass.INGEST, patches: Mapping[str, ObjectPatch] | None = None
     ) -> None:
         """Store durable objects of one group in order, with one call to each owner.
 
-        `patches` is empty, or has one for each object. An owner that cannot apply them gets the objects themselves.
+        An owner that cannot apply `patches`, which are by key, gets the objects themselves.
         """
         references = [reference for reference, _ in objects]
         size = sum(reference.size for reference in references)
@@ -60,9 +61,9 @@ class ReplicatedObjectStore(ObjectClient):
                 raise UnavailableError(f"{node_name} runs at the address of {node.name}")
 
         async def write_copy(node: NodeConfig) -> None:
-            if any(patch.base_keys for patch in patches):
+            if patches:
                 with contextlib.suppress(NotFoundError):
-                    await send_request(node, WriteObjects(references, io_class, list(patches), memoryview(b"")))
+                    await send_request(node, create_write_request(objects, io_class, patches))
                     return
             start_time = time.monotonic()
             await send_request(node, get_request())
