@@ -21,6 +21,7 @@ before the split into subpackages.
 - [Hashes of users and records](decisions/record-hashes.md)
 - [Receipts, previews and lists of ids](decisions/receipts-and-bulk-erasure.md)
 - [Receipts and reports that stay true](decisions/true-receipts.md)
+- [The erasure feed](decisions/erasure-feed.md)
 
 ## The ledger and recovery
 

@@ -148,6 +148,14 @@ class ErasureInfo(Struct, frozen=True):
     reference: str | None = None
 
 
+class ErasureFeedPage(Struct, frozen=True):
+    # One item for each change of state, with the erasure as it then was.
+    erasures: list[ErasureInfo]
+    cursor: str
+    # The next page is ready.
+    has_more: bool = False
+
+
 class ErasureItemResults(Struct, frozen=True):
     """The reply to an erasure with `per_item=true`. The lists are in the order of the request's."""
 

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import functools
 import os
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Mapping, Sequence
 from datetime import UTC, datetime
 from typing import Any, BinaryIO, Generic, NamedTuple, Self, TypeVar
 from urllib.parse import quote, urlencode
@@ -21,6 +21,7 @@ from expunge.api import (
     DeferredIdSearch,
     EnsembleList,
     EnsembleStatus,
+    ErasureFeedPage,
     ErasureInfo,
     ErasureItemResults,
     IngestResult,
@@ -89,6 +90,7 @@ LONG_POLL_SECONDS = 10
 # While all long polls are in use, an erasure is polled at intervals that double between these.
 MIN_POLL_INTERVAL_SECONDS = 0.05
 MAX_POLL_INTERVAL_SECONDS = 2
+FEED_POLL_SECONDS = 0.5
 MAX_PREVIEW_PARTS = 16
 MIN_STATUS_INTERVAL_SECONDS = 0.01
 MAX_STATUS_INTERVAL_SECONDS = 0.25
@@ -121,6 +123,12 @@ def sum_ingest_results(results: Sequence[IngestResult]) -> IngestResult:
 def sum_item_results(results: Sequence[IngestResult], encoder: ItemEncoder) -> IngestResult:
     total = sum_ingest_results(results)
     return replace(total, items=encoder.merge_results(total.items or []))
+
+
+def pair_with_cursors(page: ErasureFeedPage, cursor: str | None) -> Iterator[tuple[ErasureInfo, str | None]]:
+    """Only the last item of the page after `cursor` gets the page's cursor, so that a stored one skips no item."""
+    for count, erasure in enumerate(page.erasures, 1):
+        yield erasure, page.cursor if count == len(page.erasures) else cursor
 
 
 class _RawUserIds(msgspec.Struct):
@@ -362,6 +370,28 @@ class AsyncClient:
         if info.first_clean_version is not None:
             await self._version_order.observe_version(info.first_clean_version)
         return AsyncErasure(self, info)
+
+    async def get_erasure_changes(self, cursor: str | None = None) -> ErasureFeedPage:
+        """Return one page of the erasure feed. None is its start, and "now" the oldest unpurged erasure."""
+        request = HttpRequest("GET", f"/v1/erasures?{urlencode({'cursor': cursor or ''})}")
+        page = decode_reply(await self._gateways.call_long_running(request), ErasureFeedPage)
+        if version := max((erasure.first_clean_version or 0 for erasure in page.erasures), default=0):
+            await self._version_order.observe_version(version)
+        return page
+
+    async def iterate_erasures(
+        self, cursor: str | None = None, *, follow: bool = True
+    ) -> AsyncIterator[tuple[ErasureInfo, str | None]]:
+        """Yield each change of an erasure's state at least once, with the cursor to store once it is handled."""
+        while True:
+            page = await self.get_erasure_changes(cursor)
+            for item in pair_with_cursors(page, cursor):
+                yield item
+            cursor = page.cursor
+            if not page.has_more:
+                if not follow:
+                    return
+                await asyncio.sleep(FEED_POLL_SECONDS)
 
     async def preview_erasure(self, user_ids: Iterable[Id], *, verbatim_ids: bool = False) -> UserMatches:
         """Count the records that an erasure of up to 100,000 `user_ids` would remove. It erases nothing."""

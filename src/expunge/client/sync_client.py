@@ -4,19 +4,22 @@ import asyncio
 import functools
 import os
 import threading
+import time
 import weakref
-from collections.abc import Callable, Coroutine, Iterable, Sequence
+from collections.abc import Callable, Coroutine, Iterable, Iterator, Sequence
 from datetime import datetime
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
-from expunge.api import IngestResult, Prediction
+from expunge.api import ErasureInfo, IngestResult, Prediction
 from expunge.client.async_client import (
     DEFAULT_TIMEOUT_SECONDS,
+    FEED_POLL_SECONDS,
     PER_ITEM_QUERY,
     AsyncClient,
     AsyncErasure,
     ErasedItems,
     ErasureView,
+    pair_with_cursors,
     sum_ingest_results,
     sum_item_results,
 )
@@ -231,6 +234,19 @@ class Client:
         """Return the current state of an erasure. With `wait`, first wait up to 10 s for that state."""
         return Erasure(self, self._get_erasure(erasure_id, wait=wait))
 
+    def iterate_erasures(
+        self, cursor: str | None = None, *, follow: bool = True
+    ) -> Iterator[tuple[ErasureInfo, str | None]]:
+        """Yield each change of an erasure's state at least once, with the cursor to store once it is handled."""
+        while True:
+            page = self.get_erasure_changes(cursor)
+            yield from pair_with_cursors(page, cursor)
+            cursor = page.cursor
+            if not page.has_more:
+                if not follow:
+                    return
+                time.sleep(FEED_POLL_SECONDS)
+
     def preview_erasure(self, user_ids: Iterable[Id], *, verbatim_ids: bool = False) -> UserMatches:
         """Count the records that an erasure of up to 100,000 `user_ids` would remove. It erases nothing."""
         return self._preview_encoded(encode_user_ids(user_ids, verbatim_ids))
@@ -242,6 +258,7 @@ class Client:
         return self._get_results_encoded(erasure_id, encode_user_ids(user_ids, verbatim_ids))
 
     ingest_arrow = create_blocking_method(AsyncClient.ingest_arrow)
+    get_erasure_changes = create_blocking_method(AsyncClient.get_erasure_changes)
     get_ingest_rules = create_blocking_method(AsyncClient.get_ingest_rules)
     normalize_user_ids = create_blocking_method(AsyncClient.normalize_user_ids)
     find_damaged_ids = create_blocking_method(AsyncClient.find_damaged_ids)

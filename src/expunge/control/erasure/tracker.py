@@ -513,9 +513,10 @@ class ErasureTracker:
     def get_feed_cursor(self) -> int:
         return self._feed_start + len(self._feed)
 
-    def read_feed(self, cursor: int) -> list[ErasureStatus] | None:
+    def read_feed(self, cursor: int, max_count: int = MAX_FEED_LENGTH) -> list[ErasureStatus] | None:
         """Return the status changes from `cursor` on, or None if some are no longer kept."""
-        return self._feed[cursor - self._feed_start :] if cursor >= self._feed_start else None
+        index = cursor - self._feed_start
+        return self._feed[index : index + max_count] if index >= 0 else None
 
     def _add_pending_time(self, erasure: Erasure, field_name: str, unix_time: float) -> None:
         """Like `_set_pending_time`, but no time precedes that of an earlier state."""

@@ -30,6 +30,7 @@ from expunge.control import events
 from expunge.control.events import Caller, ClockReading, Command, Event, LedgerCommand, SendReply
 from expunge.control.leader.admission import ErasureAdmission
 from expunge.control.leader.archive_writer import ArchiveWriter
+from expunge.control.leader.feed_pages import read_feed_page
 from expunge.control.leader.held_polls import HeldPoll, HeldPolls
 from expunge.control.leader.history import HistoryOffloader
 from expunge.control.leader.poll_batches import PollBatch, PollPredictors
@@ -153,7 +154,7 @@ class Leader:
         self._ledger_deadlines: dict[type[Event], float] = {}
         self._has_new_watermark = False
         self._retries: deque[_Retry] = deque()
-        self._last_event_time = machine.now
+        self._start_time = self._last_event_time = machine.now
         self._stall_start_time = self._stall_end_time = -math.inf
 
     @property
@@ -238,6 +239,10 @@ class Leader:
                 self.admission.submit_erasures(request, caller, self._estimate_arrival_time(request, clock))
             except (OverloadedError, CatalogChangedError) as error:
                 self._commands.append(SendReply(caller, error))
+        elif isinstance(request, protocol.ReadFeed):
+            self._queue_request(
+                _PendingRequest(caller, partial(read_feed_page, self.machine, self._start_time, request))
+            )
         elif read_state := self._create_query(request):
             self._queue_request(_PendingRequest(caller, read_state, is_linearizable=True))
         else:

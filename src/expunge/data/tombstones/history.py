@@ -43,3 +43,18 @@ def _find_first_erasure_ids(targets: np.ndarray, runs: Sequence[TombstoneRun]) -
 
 def _read_erasure_ids(run: TombstoneRun, positions: np.ndarray) -> np.ndarray:
     return run.read_erasures(run.read_origins(positions)["erasure_index"])["id"]
+
+
+def list_next_erasure_ids(index: TombstoneIndex, after_sequence: int, min_count: int) -> tuple[list[str], int]:
+    """Return the erasures of the next whole entries, and the last one's sequence. `after_sequence` is not the last.
+
+    The entries end with the one that reaches `min_count` erasures, or earlier at the end of a run.
+    """
+    run = next(run for run in index.runs if run.header.head.sequence > after_sequence)
+    last_sequence = min(after_sequence + min_count, run.header.head.sequence)
+    end_indexes = run.read_entries(after_sequence, last_sequence)["erasure_count"]
+    is_first_entry = after_sequence == run.header.parent.sequence
+    start = 0 if is_first_entry else int(run.read_entries(after_sequence - 1, after_sequence)["erasure_count"][0])
+    entry_count = min(int(end_indexes.searchsorted(start + min_count)) + 1, len(end_indexes))
+    erasure_ids = run.read_erasures(slice(start, int(end_indexes[entry_count - 1])))["id"].tolist()
+    return list(map(bytes.decode, erasure_ids)), after_sequence + entry_count

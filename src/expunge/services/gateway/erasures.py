@@ -193,6 +193,11 @@ class ErasureService:
         return [None] * len(group)
 
     async def _look_up_group(self, erasure_ids: list[str]) -> list[None]:
+        self._publish_statuses(await self.fetch_statuses(erasure_ids))
+        return [None] * len(erasure_ids)
+
+    async def fetch_statuses(self, erasure_ids: list[str]) -> list[ErasureStatus]:
+        """Return the current status of each of `erasure_ids` that exists, in any order."""
         # An erasure moves from the leader to the ledger, so this order cannot miss it.
         statuses = await self._context.leader.call(GetErasures(erasure_ids))
         finished_ids = set(erasure_ids) - {status.id for status in statuses}
@@ -200,8 +205,7 @@ class ErasureService:
         if missing_ids := finished_ids - finished.keys():
             await self._context.check_ledger()
             finished |= await self._context.ledger.get_erasures(list(missing_ids))  # A repair may have just ended.
-        self._publish_statuses(statuses + [details.status for details in finished.values()])
-        return [None] * len(erasure_ids)
+        return statuses + [details.status for details in finished.values()]
 
     def _publish_statuses(self, statuses: Iterable[ErasureStatus]) -> None:
         for status in statuses:

@@ -49,6 +49,7 @@ from expunge.services.gateway.privacy_routes import PrivacyRoutes
 from expunge.services.gateway.quorum_routes import QuorumRoutes
 from expunge.services.gateway.secrets_routes import SecretsRoutes
 from expunge.services.gateway.shards import ShardService
+from expunge.services.gateway.state_feed import StateFeed
 from expunge.services.gateway.status import StatusQuery, create_status_response
 from expunge.services.gateway.versions import find_version_ensemble, read_voters
 from expunge.services.gateway.worker_routes import WorkerRoutes
@@ -70,6 +71,10 @@ _PREFERRED_WAIT = re.compile(r'(?:^|[,;])\s*wait\s*=\s*"?([0-9]{1,6})')
 class ErasureQuery(Struct, forbid_unknown_fields=True):
     wait: formats.ErasureState = "queued"
     timeout_seconds: Annotated[float, Meta(ge=0, le=30)] = 30
+
+
+class FeedQuery(Struct, forbid_unknown_fields=True):
+    cursor: str | None = None
 
 
 class ItemQuery(Struct):
@@ -117,6 +122,13 @@ class CoreRoutes:
     def list_endpoints(self) -> list[Endpoint]:
         return [
             Endpoint("POST", "/v1/erasures", "erase", self.create_erasure, _ERASURE_CONTRACT),
+            Endpoint(
+                "GET",
+                "/v1/erasures",
+                "erase",
+                self.list_erasure_changes,
+                Contract(api.ErasureFeedPage, query=FeedQuery),
+            ),
             Endpoint(
                 "GET", "/v1/erasures/{id}", "erase", self.get_erasure, Contract(api.ErasureInfo, query=ErasureQuery)
             ),
@@ -220,6 +232,14 @@ class CoreRoutes:
             request.path_params["id"], query.wait, query.timeout_seconds, partial(wait_for_disconnect, request)
         )
         return create_json_response(create_erasure_info(status))
+
+    async def list_erasure_changes(self, request: Request) -> Response:
+        """Return the next changes of the erasures' states after `cursor`, each at least once."""
+        context = self._context
+        feed = StateFeed(
+            context.leader, context.tombstones.load_index, self.erasures.fetch_statuses, context.tombstone_key
+        )
+        return create_json_response(await feed.read_page(decode_query(request, FeedQuery).cursor))
 
     async def ingest_records(self, request: Request) -> Response:
         """Store records durably, from JSON or from an Arrow IPC stream."""
