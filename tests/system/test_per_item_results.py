@@ -89,10 +89,20 @@ def test_erasure_names_exactly_the_valid_items(client, post_items):
     assert client.preview_erasure(["c0", "c1", "c2", "c3"]).matched_records == [0, 1, 2, 2]
 
 
+def test_exact_integer_of_one_item_does_not_vouch_for_the_rounded_one_of_another(post_items):
+    user_ids = [1234567890123456800, 1234567890123456801]
+    for items in (
+        post_items("/v1/records", {"records": list(map(create_record, user_ids))}).body["items"],
+        post_items("/v1/erasures", {"user_ids": user_ids}).body["user_ids"],
+    ):
+        assert list_outcomes(items) == [("invalid", "user_id"), ("accepted", None)]
+
+
 def test_id_is_not_accepted_on_the_evidence_of_an_invalid_item(post_items):
-    keys = [{"user_id": 2**60, "record_id": "r"}, {"user_id": 2**60 + 1, "record_id": ""}]
+    keys = [{"user_id": f"12345678901234{digit}0000", "record_id": "r"} for digit in (5, 6)]
+    keys.append({"user_id": "1234567890123456789", "record_id": ""})
     reply = post_items("/v1/erasures", {"records": keys})
-    assert list_outcomes(reply.body["records"]) == [("invalid", "user_id"), ("invalid", "record_id")]
+    assert list_outcomes(reply.body["records"]) == [*[("invalid", "user_id")] * 2, ("invalid", "record_id")]
     assert (reply.status, reply.body["erasure"]) == (200, None)
 
 

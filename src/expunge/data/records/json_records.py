@@ -1,7 +1,7 @@
 """Decodes the JSON body of `POST /v1/records`."""
 
 import re
-from collections.abc import Iterator
+from collections.abc import Callable, Iterable, Iterator
 from itertools import accumulate, chain
 from operator import attrgetter
 from typing import Annotated, Literal
@@ -16,7 +16,7 @@ from expunge.data.records.json_items import ItemBody, create_item_error
 from expunge.data.records.json_limits import check_value_count
 from expunge.data.records.json_strings import REPEATED_KEY_REASON, decode_replacing_surrogates, find_repeated_key
 from expunge.data.records.request_groups import split_requests
-from expunge.data.records.rounded_ids import ROUNDED_INTEGER_REASON, find_rounded_integers
+from expunge.data.records.rounded_ids import ROUNDED_INTEGER_REASON, find_rounded_integers, find_unproven_integers
 from expunge.data.records.schema import (
     ID_FIELDS,
     UNREAD_LABEL_REASON,
@@ -81,7 +81,7 @@ def decode_json_bodies(bodies: list[bytes], ensemble: EnsembleConfig) -> list[pa
     checks = RecordChecks(has_verbatim_ids, is_ingest=True)
     table = validate_records(_create_table(records, ensemble), ensemble, checks=checks)
     for request in () if has_verbatim_ids else requests:
-        for error in _iterate_rounded_integers(request.records):
+        for error in _iterate_rounded_integers(request.records, find_rounded_integers):
             raise error
     return split_requests(table, (len(request.records) for request in requests), has_verbatim_ids)
 
@@ -93,7 +93,7 @@ def partition_json_records(data: bytes, ensemble: EnsembleConfig) -> Partitioned
     items = body.decode_items("records", _RECORD_DECODER)
     checks = RecordChecks(bool(body.options.verbatim_ids), is_ingest=True)
     indexes, records = list(items.values), list(items.values.values())
-    rounded_integers = () if checks.verbatim_ids else _iterate_rounded_integers(records)
+    rounded_integers = () if checks.verbatim_ids else _iterate_rounded_integers(records, find_unproven_integers)
     for error in chain(_iterate_undeclared_fields(records, ensemble), rounded_integers):
         items.reject_item(indexes[error.row_index], error)
     table, errors = partition_records(_create_table(list(items.values.values()), ensemble), ensemble, checks)
@@ -159,8 +159,10 @@ def _create_table(records: list[JsonRecord], ensemble: EnsembleConfig) -> pa.Tab
     return pa.table(columns)
 
 
-def _iterate_rounded_integers(records: list[JsonRecord]) -> Iterator[InvalidRecordError]:
+def _iterate_rounded_integers(
+    records: list[JsonRecord], find_indexes: Callable[[Iterable[object]], list[int] | None]
+) -> Iterator[InvalidRecordError]:
     """Find what the conversion of integers to text hides."""
     for field in ID_FIELDS:
-        for row_index in find_rounded_integers(map(attrgetter(field), records)) or ():
+        for row_index in find_indexes(map(attrgetter(field), records)) or ():
             yield InvalidRecordError(row_index, field, ROUNDED_INTEGER_REASON)

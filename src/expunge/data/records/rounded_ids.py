@@ -41,6 +41,11 @@ def find_rounded_integers(values: Iterable[object]) -> list[int] | None:
     return indexes
 
 
+def find_unproven_integers(values: Iterable[object]) -> list[int]:
+    """Like `find_rounded_integers`, for `values` that may have different writers, so that none proves another exact."""
+    return [index for index, value in enumerate(values) if type(value) is int and find_rounded_integers([value])]
+
+
 def is_rounded_column(ids: Iterable[str]) -> bool:
     """Return whether a spreadsheet has replaced the last digits of the long numbers among `ids` with zeros."""
     zero_count = 0

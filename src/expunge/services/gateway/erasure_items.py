@@ -43,7 +43,7 @@ def separate_erasure_items(data: bytes, ensemble: EnsembleConfig) -> ErasureItem
             items.reject_item(indexes[row], InvalidRecordError(indexes[row], field, reason))
         return bool(errors)
 
-    # The checks for rounded ids compare the ids of a list, so the removal of one id can make others invalid.
+    # The check for a spreadsheet's rounding compares the ids of a list, so removing one can make others invalid.
     while reject_invalid_ids(users, "user_id", lambda user_id: user_id):
         pass
     while any(reject_invalid_ids(keys, field, attrgetter(field)) for field in rules_by_field):

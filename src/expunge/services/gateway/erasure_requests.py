@@ -15,7 +15,12 @@ from expunge.config import EnsembleConfig, IdType
 from expunge.data.records.id_columns import MIN_VECTORIZED_ROW_COUNT, find_rounded_ids, normalize_id_column
 from expunge.data.records.ids import normalize_id
 from expunge.data.records.placement import compute_shard_indexes
-from expunge.data.records.rounded_ids import ROUNDED_COLUMN_REASON, ROUNDED_INTEGER_REASON, find_rounded_integers
+from expunge.data.records.rounded_ids import (
+    ROUNDED_COLUMN_REASON,
+    ROUNDED_INTEGER_REASON,
+    find_rounded_integers,
+    find_unproven_integers,
+)
 from expunge.data.tombstones.index import compute_tombstones
 from expunge.data.tombstones.keys import derive_key
 from expunge.errors import InvalidInputError, InvariantError
@@ -113,8 +118,12 @@ def normalize_json_ids(
 def iterate_id_errors(
     values: Sequence[str | int], id_type: IdType, is_verbatim: bool, pattern: str | None
 ) -> Iterator[tuple[int, str]]:
-    """Yield an index and a reason for each error for which `normalize_json_ids` would refuse `values`."""
-    return _iterate_errors(values, _normalize_ids(values, id_type, is_verbatim, pattern), id_type, is_verbatim, pattern)
+    """Yield an index and a reason for each error of `values`, which may have different writers."""
+    yield from _iterate_errors(
+        values, _normalize_ids(values, id_type, is_verbatim, pattern), id_type, is_verbatim, pattern
+    )
+    if not is_verbatim:
+        yield from ((index, ROUNDED_INTEGER_REASON) for index in find_unproven_integers(values))
 
 
 def _iterate_errors(
