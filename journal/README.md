@@ -39,6 +39,7 @@ before the split into subpackages.
 - [Backup and restore](decisions/backup-and-restore.md)
 - [Backups that a restore accepts](decisions/consistent-backups.md)
 - [A backup has no checkpoints](decisions/backups-without-checkpoints.md)
+- [Incremental backups in a bucket](decisions/bucket-backups.md)
 - [One restore](decisions/one-restore.md)
 - [One recovery](decisions/one-recovery.md)
 

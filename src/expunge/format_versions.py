@@ -69,3 +69,5 @@ QUORUM_FILE_FORMAT = Format(3)
 # Version 2 belongs to a cluster id, by which a restore finds the ledger archive with the later erasures.
 BACKUP_FORMAT = Format(2)
 BACKUP_ARCHIVE_FORMAT = Format(1)
+# The summary of a backup in a bucket, and the pieces beside it.
+BUCKET_BACKUP_FORMAT = Format(1)

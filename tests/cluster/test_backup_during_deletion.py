@@ -4,7 +4,8 @@ import threading
 
 import pytest
 
-from expunge.cluster.backup.directory import Backup, create_backup
+from expunge.cluster.backup.directory import Backup
+from expunge.cluster.backup.download import create_backup
 from tests.support.ensembles import build_ensemble
 from tests.support.system import create_config, create_records
 from tests.support.waiting import WAIT_SECONDS

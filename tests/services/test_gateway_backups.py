@@ -9,7 +9,7 @@ from types import SimpleNamespace
 import pytest
 
 from expunge.catalog import create_default_catalog
-from expunge.cluster.backup import directory
+from expunge.cluster.backup import download
 from expunge.cluster.credentials import generate_secrets
 from expunge.errors import EnsembleBusyError, ExpungeError
 from expunge.formats import LedgerHead, ShardCopy
@@ -89,6 +89,7 @@ async def test_backup_waits_until_the_ensemble_has_received_its_copies(tmp_path,
         copy = create_copy(0, record_count)
         body = await start_shard_backup(monkeypatch, lambda writer, copy=copy: copy, awaits_copies=record_count < 100)
         bodies.append(b"".join([part async for part in body]))
-    monkeypatch.setattr(directory, "RETRY_DELAY_SECONDS", 0)
-    archive = directory._download_archive(lambda file: file.write(bodies.pop(0)), tmp_path / "archive", ShardCopy)
+    monkeypatch.setattr(download, "RETRY_DELAY_SECONDS", 0)
+    destination = download.DirectoryDestination(tmp_path)
+    archive = download._download_archive(lambda file: file.write(bodies.pop(0)), destination, "archive", ShardCopy)
     assert archive.contents.record_count == 100

@@ -50,12 +50,7 @@ def check_cluster_config(cluster: ClusterConfig) -> None:
     for section, s3 in (("s3", cluster.s3), ("ledger_archive", cluster.ledger_archive)):
         if not isinstance(s3, S3Config):
             continue
-        check_s3_config(section, s3)
-        parts = _parse_url(s3.endpoint, f"[cluster.{section}] endpoint")
-        if parts.scheme not in ("http", "https") or not parts.hostname:
-            raise InvalidInputError(f"[cluster.{section}] endpoint: {s3.endpoint!r} is not of the form https://HOST")
-        if parts.scheme == "http":
-            plaintext_hosts.append(parts.hostname)
+        plaintext_hosts += check_s3_config(f"cluster.{section}", s3)
     for endpoint in cluster.etcd_endpoints:
         parts = _parse_url(endpoint, "[cluster] etcd_endpoints")
         if parts.scheme not in ("http", "https") or not parts.hostname or not endpoint.rstrip("/")[-1].isdigit():
@@ -74,25 +69,33 @@ def check_cluster_config(cluster: ClusterConfig) -> None:
             _check_tls_files(section, tls)
 
 
+def find_exposed_host(plaintext_hosts: Sequence[str]) -> str | None:
+    return next((host for host in plaintext_hosts if not _is_loopback(host)), None)
+
+
 def check_plaintext_hosts(cluster: ClusterConfig, plaintext_hosts: Sequence[str]) -> None:
-    exposed_hosts = [host for host in plaintext_hosts if not _is_loopback(host)]
-    if exposed_hosts and not cluster.allow_plaintext:
+    if (exposed_host := find_exposed_host(plaintext_hosts)) is not None and not cluster.allow_plaintext:
         raise InvalidInputError(
-            f"traffic to {exposed_hosts[0]} would carry tokens and records without TLS: set [cluster.tls] "
+            f"traffic to {exposed_host} would carry tokens and records without TLS: set [cluster.tls] "
             "(see `expunge init-certificates`) and use https for etcd_endpoints and the [cluster.s3] endpoint, "
             "or set [cluster] allow_plaintext = true"
         )
 
 
-def check_s3_config(section: str, config: S3Config) -> None:
+def check_s3_config(table_name: str, config: S3Config) -> list[str]:
+    """Return the endpoint's host if it is reached without TLS."""
     names = tuple(name for source in S3_CREDENTIAL_SOURCES for name in source if getattr(config, name))
     if names not in S3_CREDENTIAL_SOURCES:
         sources = "; or ".join(" and ".join(source) for source in S3_CREDENTIAL_SOURCES)
-        raise InvalidInputError(f"[cluster.{section}] needs exactly one source of credentials: {sources}")
+        raise InvalidInputError(f"[{table_name}] needs exactly one source of credentials: {sources}")
     if not config.bucket or "/" in config.bucket:
-        raise InvalidInputError(f"[cluster.{section}] bucket: {config.bucket!r} is not a name; put a path in prefix")
+        raise InvalidInputError(f"[{table_name}] bucket: {config.bucket!r} is not a name; put a path in prefix")
     if not config.prefix.isprintable() or {".", ".."} & set(config.prefix.split("/")):
-        raise InvalidInputError(f"[cluster.{section}] prefix: {config.prefix!r} has a control character, . or ..")
+        raise InvalidInputError(f"[{table_name}] prefix: {config.prefix!r} has a control character, . or ..")
+    parts = _parse_url(config.endpoint, f"[{table_name}] endpoint")
+    if parts.scheme not in ("http", "https") or not parts.hostname:
+        raise InvalidInputError(f"[{table_name}] endpoint: {config.endpoint!r} is not of the form https://HOST")
+    return [parts.hostname] if parts.scheme == "http" else []
 
 
 def check_machine(processes: Sequence[ProcessSettings]) -> None:

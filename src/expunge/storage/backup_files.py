@@ -8,7 +8,7 @@ import os
 from collections.abc import Callable
 from concurrent.futures import Future
 from pathlib import Path
-from typing import Any, Generic, Self, TypeVar
+from typing import IO, Any, Generic, Self, TypeVar
 
 import msgspec
 from blake3 import blake3
@@ -104,10 +104,11 @@ class PartWriter:
 class ArchiveReader(Generic[Contents]):
     """Implements the reading part of ObjectAccess. Raises InvalidInputError for damage, or the writer's error."""
 
-    def __init__(self, path: Path, contents_type: type[Contents]) -> None:
+    def __init__(self, path: Path | str, contents_type: type[Contents], file: IO[bytes] | None = None) -> None:
+        """With `file`, which the caller may close at once, `path` only names the archive in messages."""
         self._path = path
         try:
-            self._descriptor = os.open(path, os.O_RDONLY)
+            self._descriptor = os.dup(file.fileno()) if file else os.open(path, os.O_RDONLY)
         except OSError as error:
             raise InvalidInputError(f"the backup is damaged: {error}") from error
         try:

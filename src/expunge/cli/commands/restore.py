@@ -32,6 +32,8 @@ from expunge.storage.objects.restore_files import write_restore_marker
 def run_restore(
     *,
     backup: Path | None = None,
+    backup_bucket: Path | None = None,
+    backup_id: str | None = None,
     from_disks: bool = False,
     replace: bool = False,
     copy: bool = False,
@@ -55,6 +57,10 @@ def run_restore(
     ----------
     backup
         A directory from `expunge backup`. Its records are merged with those on the disks.
+    backup_bucket
+        In place of --backup, the TOML file that `expunge backup --bucket` was given.
+    backup_id
+        Which backup of the bucket, as `expunge list-backups` shows it. The default is the newest complete one.
     from_disks
         Restore from what the nodes still hold, which needs no backup.
     replace
@@ -86,8 +92,12 @@ def run_restore(
     json
         Print the result as JSON.
     """
-    if backup is None and not from_disks:
-        raise InvalidInputError("pass --backup DIR, --from-disks or both")
+    if not (backup or backup_bucket or from_disks):
+        raise InvalidInputError("pass --backup DIR, --from-disks or both; --backup-bucket FILE can replace --backup")
+    if backup and backup_bucket:
+        raise InvalidInputError("a restore reads one backup: pass --backup or --backup-bucket, not both")
+    if backup_id is not None and not backup_bucket:
+        raise InvalidInputError("--backup-id needs --backup-bucket")
     if discard_newer_records and from_disks:
         raise InvalidInputError("--discard-newer-records discards the records that --from-disks restores: pass one")
     if replace and copy:
@@ -107,7 +117,7 @@ def run_restore(
             deployment = asyncio.run(resolve_restore_deployment(data_directory, config))
         else:
             has_secrets = cluster.secrets_file or (data_directory / SECRETS_FILE_NAME).exists()
-            if stored.node_name if stored else not (backup and has_secrets):
+            if stored.node_name if stored else not ((backup or backup_bucket) and has_secrets):
                 raise InvalidInputError(
                     f"{data_directory} holds no cluster of `expunge up`. Pass --data-directory, or the --config of a"
                     f" multi-machine cluster. A new directory needs --backup and the cluster's {SECRETS_FILE_NAME}"
@@ -129,10 +139,18 @@ def run_restore(
             sys.stdout.flush()
 
         observer = RestoreObserver(report_progress, report_result)
-        source = Backup(backup) if backup else None
+        source = _open_bucket_backup(backup_bucket, backup_id) if backup_bucket else Backup(backup) if backup else None
         mode: RestoreMode | None = "replace" if replace else "copy" if copy else None
         deployment = apply_restore_mode(deployment, mode, read_cluster_id(source) if source else None)
         restore_deployment(deployment, source, options, observer)
+
+
+def _open_bucket_backup(config_path: Path, backup_id: str | None) -> Backup:
+    from expunge.cluster.backup.bucket import BackupBucket, load_bucket_config  # Other restores need no obstore.
+
+    backup = BackupBucket(load_bucket_config(config_path)).open_backup(backup_id)
+    print(f"Restoring the backup of {backup.summary.started_at:%Y-%m-%d %H:%M:%S} UTC.", file=sys.stderr)
+    return backup
 
 
 def _describe_result(result: RestoreResult) -> str:

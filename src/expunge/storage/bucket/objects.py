@@ -10,6 +10,7 @@ from collections.abc import Awaitable, Callable, Sequence
 from http import HTTPStatus
 
 import obstore
+from obstore.store import S3Store
 
 from expunge.config import S3Config
 from expunge.errors import NotFoundError, UnavailableError
@@ -122,31 +123,30 @@ class Bucket:
             if time.monotonic() >= self._safety_check_time + SAFETY_CHECK_INTERVAL_SECONDS:
                 if self._check_claim is not None:
                     await self._check_claim()
-                self._versioning_error = await self._check_versioning()
+                self._versioning_error = await find_versioning_error(self._get_store())
                 self._safety_check_time = time.monotonic()
         if self._versioning_error:
             raise UnavailableError(self._versioning_error)
 
-    async def _check_versioning(self) -> str | None:
-        """Return an error message if a deleted object stays readable, because no purge could then be true (P8).
 
-        A version id alone proves nothing: some services return one although they keep no versions.
-        """
-        key = _create_probe_key()
-        with translate_errors():
-            version = (await obstore.put_async(self._get_store(), key, b""))["version"]
-        await delete_keys(self._get_store(), [key])
-        if version in (None, "null"):
-            return None
-        with contextlib.suppress(NotFoundError):
-            try:
-                with translate_errors():
-                    await obstore.get_async(self._get_store(), key, options={"version": str(version)})
-            except S3Error as error:
-                if error.status != HTTPStatus.FORBIDDEN:
-                    raise
-                return (
-                    f"S3: the bucket returns version ids; turn versioning off, or allow s3:GetObjectVersion ({error})"
-                )
-            return "S3: the bucket keeps deleted objects as versions; turn versioning off"
+async def find_versioning_error(store: S3Store) -> str | None:
+    """Return an error message if a deleted object stays readable, because no purge could then be true (P8).
+
+    A version id alone proves nothing: some services return one although they keep no versions.
+    """
+    key = _create_probe_key()
+    with translate_errors():
+        version = (await obstore.put_async(store, key, b""))["version"]
+    await delete_keys(store, [key])
+    if version in (None, "null"):
         return None
+    with contextlib.suppress(NotFoundError):
+        try:
+            with translate_errors():
+                await obstore.get_async(store, key, options={"version": str(version)})
+        except S3Error as error:
+            if error.status != HTTPStatus.FORBIDDEN:
+                raise
+            return f"S3: the bucket returns version ids; turn versioning off, or allow s3:GetObjectVersion ({error})"
+        return "S3: the bucket keeps deleted objects as versions; turn versioning off"
+    return None
