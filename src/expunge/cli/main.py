@@ -26,6 +26,8 @@ COMMANDS = (
     ("worker", "worker", "Add trainers or predictors that store nothing to a running cluster."),
     ("init-secrets", "init_secrets", "Create the tokens and keys of a multi-machine cluster."),
     ("rotate-secrets", "rotate_secrets", "Replace tokens or the receipt key, one step at a time."),
+    ("token", "token", "Create, rotate, revoke or list the tokens of single callers."),
+    ("wait-secrets", "wait_secrets", "Wait until every node uses a secrets file."),
     ("init-certificates", "init_certificates", "Create a certificate authority and TLS certificates."),
     ("generate", "generate", "Write synthetic records."),
     ("import", "import_records", "Load records from Parquet, CSV, TSV or JSON Lines files."),

@@ -15,7 +15,7 @@ NEXT_ACTIONS: dict[RotationStep, str] = {
 
 
 def run_rotate_secrets(step: RotationStep, /, *names: SecretName, file: Path, json: bool = False) -> None:
-    """Replace tokens or the receipt key without a failed request. Restart the nodes one at a time after each step.
+    """Replace tokens or the receipt key without a restart or a failed request. Run `wait-secrets` after each step.
 
     Parameters
     ----------
@@ -38,9 +38,7 @@ def run_rotate_secrets(step: RotationStep, /, *names: SecretName, file: Path, js
     lines = []
     if changed_names:
         replace_secrets(file, secrets)
-        lines.append(
-            f"Updated {file}. Copy it to every machine, and restart the nodes one at a time. {NEXT_ACTIONS[step]}"
-        )
+        lines.append(f"Updated {file}. Copy it to every machine, and run `expunge wait-secrets`. {NEXT_ACTIONS[step]}")
     if unchanged_names := [name for name in names if name not in changed_names]:
         lines.append(
             f"Nothing changed for {', '.join(unchanged_names)}: `{step}` was already the last step. The current value"
