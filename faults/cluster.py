@@ -95,6 +95,10 @@ class Node:
                 process_group=group.id,
             )
 
+    def set_config_path(self, path: Path) -> None:
+        """Use `path` from the next start on."""
+        self._command[self._command.index("--config") + 1] = str(path)
+
     def has_exited(self) -> bool:
         return self._supervisor is None or self._supervisor.poll() is not None
 

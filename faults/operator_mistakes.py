@@ -6,10 +6,12 @@ Each mistake must be refused, or else leave a cluster that the documented steps 
 import asyncio
 import contextlib
 import itertools
+import shutil
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager
 from functools import partial
+from pathlib import Path
 
 from expunge.catalog import MAX_ENSEMBLE_COUNT
 from expunge.cluster.credentials import read_secrets
@@ -205,6 +207,8 @@ async def rotate_secrets(target: Target) -> AsyncIterator[str]:
         await target.node.stop()
     nodes = [node for node in cluster.nodes if node is not target.node or variant == "restarted"]
     path = cluster.run_directory / "secrets.json"
+    if variant == "forgotten":
+        await _give_own_secrets_file(target, path)
     await _expect_refusal("`retire` before `switch`", _run_rotation_steps(target, ["add", "retire"]), CommandError)
     for step, node in itertools.product(["add", "switch", "retire"], nodes):
         if node is nodes[0]:
@@ -219,6 +223,18 @@ async def rotate_secrets(target: Target) -> AsyncIterator[str]:
     yield f"{target.node.name} {variant}"
     if variant != "restarted":
         await _restart_node(target, target.node)
+
+
+async def _give_own_secrets_file(target: Target, path: Path) -> None:
+    """A running node reloads its file, so it misses a step only if it has a copy. Its next start reads `path`."""
+    cluster = target.cluster
+    shutil.copy(path, path.with_name("forgotten-secrets.json"))
+    config_path = cluster.config_path.with_name("forgotten.toml")
+    config_path.write_text(cluster.config_path.read_text().replace('"secrets.json"', '"forgotten-secrets.json"'))
+    target.node.set_config_path(config_path)
+    await _restart_node(target, target.node)
+    target.node.set_config_path(cluster.config_path)
+    await _wait_until_ready(target)
 
 
 async def _run_rotation_steps(target: Target, steps: list[str]) -> None:
