@@ -108,7 +108,7 @@ async def test_denied_versioning_check_names_the_permission(mock_s3):
 
 
 async def check_role_signs_requests(mock_s3, **credential_source):
-    check_s3_config("s3", replace(mock_s3.config, **NO_KEYS, **credential_source))
+    check_s3_config("cluster.s3", replace(mock_s3.config, **NO_KEYS, **credential_source))
     headers = {}
     mock_s3.intercept_request = lambda request: headers.update({request.key: request.headers})
     await open_bucket(mock_s3, **NO_KEYS, **credential_source).write("key", DATA, Mock())
@@ -158,4 +158,4 @@ async def test_web_identity_is_exchanged_at_the_named_sts_endpoint(mock_s3, tmp_
 )
 def test_incomplete_or_ambiguous_configuration_is_refused(mock_s3, changes):
     with pytest.raises(InvalidInputError, match=r"\[cluster.s3\]"):
-        check_s3_config("s3", replace(mock_s3.config, **changes))
+        check_s3_config("cluster.s3", replace(mock_s3.config, **changes))
