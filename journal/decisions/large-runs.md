@@ -52,3 +52,18 @@ For the next run: start more drivers than the load needs, since one machine in t
 
 **The question, written before it:** a job now reads only its shard's tombstones. Does that end the overload of the ledger, and which stage of a wave is then the longest? The overload needs 384 real trainers
 and 48 links, which neither `fleet` nor one machine has. To save the import's time, this run has a fifth of the records, so its jobs are shorter and it is no result for the target.
+
+151cf3e7, 90 core-hours. **No valid result:** the hosts took 30 to 40% of the CPU time, six of fourteen drivers had late predictions, and I stopped after the first wave. Whether only the drivers caused those is not known.
+
+The ledger was no longer overloaded, and there was no election. But 500,000 new accounts still took **17.0 s**, with hardly any training.
+
+| Mean ms | |
+|---|---|
+| Gateway; ledger; enforcement; commit; load; leases; report | 537; 3,477; 6,174; 382; 1,692; 690; 914 |
+| Slot; job; publication; serving | 2,132; 1,003; 3,118; 2,194 |
+| One erasure on the ordinary day: ledger; commit; load; leases; report | 31; 89; 79; 475; 54 |
+
+- **The fix had moved a cost.** In the wave's first 8 s, the leader's ledger spent 46% of its samples in TLS handshakes, presumably as 384 trainers dialled it for the first time. The wave's own appends share that thread.
+- The slow admission spread the wave, so a shard trained 1.5 times.
+- The leader's thread was saturated: a quarter for encoding and sending, and a tenth for the status.
+- The import of 200 million records took 100 s.
