@@ -15,8 +15,8 @@ from collections import Counter
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
-from expunge.data.objects.binary_diff import find_copies
 
+from expunge.data.objects.binary_diff import find_copies
 from expunge.data.objects.segments import decode_segment
 from expunge.data.records.schema import validate_records
 from expunge.files.synthetic import SyntheticData
