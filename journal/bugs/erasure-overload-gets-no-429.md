@@ -2,7 +2,7 @@
 
 If single erasures arrive faster than the leader can process them, its queues grow until 500,000 erasures are unpurged. Until then none is refused, and acknowledgments can take a minute or more.
 
-Status: open. A limit on the delay of the admission was built and measured. It made the overload worse, and was discarded.
+Status: [fixed](#fix) at the gateways. A first limit, in the leader, made the overload worse.
 
 ## Found by
 
@@ -52,6 +52,12 @@ Unit tests of the state machine passed: the queue was bounded, and a stall or a 
 - **The signal must include the stages after the admission,** except the wait for a retrain. The duration of an iteration is a candidate, since it grew with the unfinished erasures.
 - **A measurement through real gateways.** A stand-in sends one call for each erasure. A real gateway groups them and has at most 16 calls open, so it costs the leader less, and part of the delay is in its own queue. That was not measured.
 
+## Fix
+
+A gateway refuses an erasure while its oldest one has waited 0.5 s for its admission, and its share of 2,000 requests is waiting, or 32 if that is more (`services/gateway/admission_window.py`).
+An admission takes about three iterations, so its delay rises with the work of every later stage, and not with the wait for a retrain. The leader publishes nothing, and never sees a refused request.
+The window keeps a stall or an election from refusing ordinary traffic. A repeat is refused like any other request.
+
 ## Tests
 
-- `tests/control/leader/test_overload.py` covers the queue before the admission. Port it if the refusal moves to the gateway.
+- `tests/services/test_admission_window.py`

@@ -1,14 +1,11 @@
 """A burst of costly requests is spread over iterations or merged, so that it cannot stall the heartbeats."""
 
-import pytest
-
 from expunge import protocol
 from expunge.config import NodeConfig
 from expunge.control import events
 from expunge.control.leader.admission import MAX_OPEN_LOOKUPS
 from expunge.control.leader.term import MAX_JOINS_PER_ITERATION
-from expunge.errors import OverloadedError
-from expunge.formats import TOMBSTONE_BYTES, ErasureDetails, ErasureStatus, LedgerHead
+from expunge.formats import TOMBSTONE_BYTES, ErasureDetails, ErasureStatus
 from tests.control.leader.test_poll_batches import PollDriver
 from tests.support.control import NODES
 
@@ -38,20 +35,3 @@ def test_submissions_beyond_the_open_lookups_share_one_and_a_repeat_among_them_j
     driver.send_event(events.FinishedErasuresRead(first.lookup_id, {}))
     (append,) = driver.take_commands(events.AppendEntry)
     assert [erasure.id for erasure in append.entry.erasures] == erasure_ids[:-1]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/erasure-overload-gets-no-429.md")
-def test_erasures_that_arrive_at_twice_the_admission_rate_for_a_minute_are_refused(monkeypatch):
-    entry_size, driver, replies = 10, PollDriver(), []
-    monkeypatch.setattr("expunge.control.leader.admission.MAX_ENTRY_ERASURES", entry_size)
-    for second in range(60):
-        for index in range(2 * entry_size):
-            erasure = protocol.ErasureRequest(f"{second}-{index}", 0, bytes(TOMBSTONE_BYTES), bytes(2))
-            driver.send_event(events.RequestReceived(protocol.SubmitErasures([erasure]), erasure.id))
-            for lookup in driver.take_commands(events.ReadFinishedErasures):
-                driver.send_event(events.FinishedErasuresRead(lookup.lookup_id, {}))
-        driver.now += 1
-        (append,) = driver.take_commands(events.AppendEntry)
-        driver.send_event(events.EntryAppended(LedgerHead(append.entry.sequence, b"digest")))
-        replies += driver.run_iteration().values()
-    assert any(isinstance(reply, OverloadedError) for reply in replies)

@@ -14,6 +14,7 @@ from expunge.catalog import Catalog
 from expunge.errors import CatalogChangedError, ClusterReplacedError, NotFoundError, OverloadedError, UnavailableError
 from expunge.formats import ERASURE_ID_BYTES, ERASURE_STATES, ErasureState, ErasureStatus
 from expunge.protocol import GetErasures, SubmitErasures
+from expunge.services.gateway.admission_window import AdmissionWindow
 from expunge.services.gateway.connection_limits import get_connection_limits
 from expunge.services.gateway.context import GatewayContext
 from expunge.services.gateway.erasure_feed import ErasureFeed
@@ -57,6 +58,7 @@ class ErasureService:
         self._waiter_count = 0
         self._max_waiter_count = get_connection_limits().max_waiting_count
         self._leader_contact_time = float("-inf")
+        self._window = AdmissionWindow()
         self.submissions = GroupQueue(self._submit_group, GROUP_ID_COUNT, MAX_QUEUED_IDS, MAX_SUBMITTED_GROUPS)
         self.lookups = GroupQueue(self._look_up_group, 1000, MAX_QUEUED_LOOKUPS)
 
@@ -72,7 +74,8 @@ class ErasureService:
                 raise self._create_overload_error()
             timeout_seconds = 0
         with self._create_waiter("acknowledged", may_wait=timeout_seconds != 0) as waiter:
-            await self.submissions.submit_item((targets, waiter), len(targets.user_ids))
+            with self._window.track_request(len(self._context.nodes)):
+                await self.submissions.submit_item((targets, waiter), len(targets.user_ids))
             return await self._wait_for_state(waiter, timeout_seconds, wait_for_disconnect)
 
     async def get_status(
