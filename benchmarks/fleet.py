@@ -47,6 +47,7 @@ from expunge.api import ClusterStatus
 from expunge.cluster.deployment import resolve_local_deployment
 from expunge.cluster.temporary import TemporaryCluster
 from expunge.config import PORTS_PER_NODE, NodeConfig, ProcessSettings
+from expunge.errors import UnavailableError
 from expunge.formats import ERASURE_STATES
 from expunge.services.controller.leadership import SAMPLE_INTERVAL_SECONDS
 from expunge.services.leader_client import LeaderClient
@@ -55,6 +56,8 @@ from expunge.transport.rpc import RpcPool
 
 PROFILES: dict[str, dict[str, Any]] = {
     "fleet": {},
+    "large": {"nodes": 48, "slots_per_node": 5, "predictors_per_node": 3, "record_rate": 15_000, "erasure_rate": 3.5}
+    | {"waves": [500_000], "job_seconds": 0.1, "status_rate": 4},
     "wide": {"shards": 1024, "nodes": 63, "slots_per_node": 2, "predictors_per_node": 1, "record_rate": 5000}
     | {"erasure_rate": 2, "waves": [50_000]},
     "tiny": {"shards": 16, "nodes": 5, "slots_per_node": 2, "predictors_per_node": 2, "record_rate": 500}
@@ -122,7 +125,7 @@ class FleetDriver:
                 await asyncio.sleep(arguments.tokenless_seconds)
             controls["tokenless_predictors"] = 0
         controls["record_rate"] = arguments.record_rate
-        erasures = asyncio.create_task(self._schedule_erasures())
+        load = asyncio.gather(self._schedule_erasures(), self._request_statuses())
         if arguments.steady_seconds:
             await asyncio.sleep(arguments.steady_seconds / 2)
             async with self._measure_phase("steady"):
@@ -134,7 +137,8 @@ class FleetDriver:
             await asyncio.sleep(arguments.steady_seconds / 2 * bool(index))
             async with self._measure_phase(f"wave_{index}_of_{account_count}") as figures:
                 figures["recovery_seconds"] = await self._run_wave(account_count)
-        erasures.cancel()
+        load.cancel()
+        await asyncio.gather(load, return_exceptions=True)
         controls["record_rate"] = 0
         await self._check_end_state()
 
@@ -175,6 +179,12 @@ class FleetDriver:
             await asyncio.sleep(max(send_time - LEAD_SECONDS - time.monotonic(), 0))
             node_index = int(size.nodes * generator.random() ** 3)
             self._shared.schedule_erasure(generator.integers(size.shards), 1, node_index, send_time)
+
+    async def _request_statuses(self) -> None:
+        while self._arguments.status_rate:
+            with contextlib.suppress(UnavailableError):
+                await self._leader.call(protocol.GetClusterStatus())
+            await asyncio.sleep(1 / self._arguments.status_rate)
 
     async def _run_wave(self, account_count: int) -> float:
         shared, start_time = self._shared, time.monotonic() + LEAD_SECONDS
@@ -344,7 +354,13 @@ def run_fleet(cluster: TemporaryCluster, arguments: argparse.Namespace) -> dict[
     serving = msgspec.structs.replace(settings.config.serving, processes_per_node=arguments.predictors_per_node)
     config = msgspec.structs.replace(settings.config, serving=serving)
     settings = msgspec.structs.replace(settings, role="agent", config=config)
-    size = FleetSize(arguments.shards, arguments.nodes, arguments.slots_per_node, arguments.predictors_per_node)
+    size = FleetSize(
+        arguments.shards,
+        arguments.nodes,
+        arguments.slots_per_node,
+        arguments.predictors_per_node,
+        arguments.job_seconds,
+    )
     stand_in_cpus = arguments.cpus[1 + arguments.quorum_cpus :] or arguments.cpus[-1:]
     shared = SharedState(size, min(len(stand_in_cpus), size.nodes))
     disks, context = list_disks(cluster, settings, size.nodes), multiprocessing.get_context("fork")
@@ -381,6 +397,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--predictors-per-node", type=int, default=5)
     parser.add_argument("--record-rate", type=float, default=50_000, help="records a second")
     parser.add_argument("--erasure-rate", type=float, default=100, help="single erasures a second")
+    parser.add_argument("--status-rate", type=float, default=0, help="status requests a second, under the load")
+    parser.add_argument("--job-seconds", type=float, default=0.3, help="the mean duration of a retrain")
     parser.add_argument("--waves", type=int, nargs="*", default=[500_000, 5_000_000], help="the accounts of each wave")
     parser.add_argument("--leader-fault", choices=LEADER_SIGNALS, help="what happens a second into each wave")
     parser.add_argument("--waits-for-purge", action="store_true", help="end only when every erasure is purged")

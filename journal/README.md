@@ -115,6 +115,7 @@ before the split into subpackages.
 - [Scheduling a wave](decisions/scheduling.md)
 - [One scheduler](decisions/one-scheduler.md)
 - [The node agent, and the leader's fan-out](decisions/node-agent.md)
+- [The leader's thread](decisions/leader-thread.md)
 - [Steady erasures are not a wave](decisions/steady-erasures.md)
 - [Several retrains in one trainer](decisions/wave-pipeline.md)
 - [What an acknowledgment waits for](decisions/acknowledgment-path.md)
@@ -227,7 +228,6 @@ before the split into subpackages.
 - [A third copy that is still being written makes the health `degraded`](bugs/status-copy-in-flight-degrades.md)
 - [A predictor that lags waits for etcd while the leader's node is frozen](bugs/serving-lagging-predictor-waits.md)
 - [On a slow link, a replaced node's trainers delay its readiness](bugs/store-trainers-delay-catch-up.md)
-- [Too many single erasures are delayed, and get no 429](bugs/erasure-overload-gets-no-429.md)
 
 ## Stated limits
 
@@ -441,6 +441,8 @@ No program can decide these cases. Each entry has the argument.
 - [A plug-in's second warm-up trains beside its first job](bugs/jobs-warm-ups-of-one-plug-in-overlap.md)
 - [A leader that accepts no new connections keeps leading](bugs/leader-accepts-no-new-connections.md)
 - [Two controllers that cannot do the work alternate as leader](bugs/leader-alternates-across-cut-link.md)
+- [Too many single erasures are delayed, and get no 429](bugs/erasure-overload-gets-no-429.md)
+- [A ledger that is slow for everybody costs the leader its term](bugs/leader-resigns-for-a-slow-ledger.md)
 - [Queued status requests overload each new leader](bugs/leader-status-backlog.md)
 - [Four large ensembles crash every leader](bugs/leader-transaction-limit.md)
 - [A leader that nobody can call is never replaced](bugs/leader-unreachable.md)

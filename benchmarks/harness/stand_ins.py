@@ -1,8 +1,8 @@
 """Nodes that speak the real protocol and hold no data, so that only the control plane can be the limit.
 
 Each runs the real agent, which its trainers and predictors call through the real clients, but without a socket. A
-predictor runs the real lease, rounds and version polls, and a gateway the real feed of erasures. Loads and jobs are
-sleeps of fixed mean durations.
+predictor runs the real lease, rounds and version polls, and a gateway the real queues and feed of erasures. Loads and
+jobs are sleeps of fixed mean durations.
 """
 
 import asyncio
@@ -44,7 +44,15 @@ from expunge.formats import (
 from expunge.services.agent.client import AgentGrantorClient, AgentLeaderClient, AgentLink
 from expunge.services.agent.server import Agent
 from expunge.services.clock import read_lease_clock
+from expunge.services.gateway.admission_window import AdmissionWindow
 from expunge.services.gateway.erasure_feed import ErasureFeed
+from expunge.services.gateway.erasures import (
+    GROUP_ID_COUNT,
+    MAX_QUEUED_IDS,
+    MAX_SUBMITTED_GROUPS,
+    SUBMIT_TIMEOUT_SECONDS,
+)
+from expunge.services.gateway.grouping import GroupQueue
 from expunge.services.grantor.client import GrantorClient
 from expunge.services.leader_client import LeaderCaller, LeaderClient
 from expunge.services.predictor import version_poller
@@ -56,7 +64,6 @@ from expunge.transport import rpc
 # A shard of the `large` profile.
 SHARD_RECORD_COUNT = 293_000
 MODEL_BYTES = 262_144
-ERASURE_JOB_SECONDS = 0.3
 INGEST_JOB_SECONDS = 0.03
 REWRITE_SECONDS = 0.1
 WAVE_REWRITE_SECONDS = 2
@@ -109,6 +116,7 @@ class FleetSize:
     nodes: int
     slots_per_node: int
     predictors_per_node: int
+    job_seconds: float
 
 
 class SharedState:
@@ -143,6 +151,13 @@ def format_erasure_id(index: int) -> str:
     return f"{index:0{2 * ERASURE_ID_BYTES}x}"
 
 
+@functools.lru_cache(maxsize=16)
+def _has_dropped_voter(page_deltas: bytes) -> bool:
+    """A prefetched group does not cover the fences of its version."""
+    deltas = msgspec.msgpack.decode(page_deltas, type=dict[int, tuple[msgspec.Raw, list[int]]])
+    return any(dropped_indexes for _, dropped_indexes in deltas.values())
+
+
 def skip_large_fields() -> None:
     """Leave the large fields of replies undecoded, so that a few processes can play thousands."""
     skipped_names = {
@@ -164,7 +179,7 @@ def skip_large_fields() -> None:
         return msgspec.msgpack.Decoder(msgspec.defstruct(decoder.type.__name__, fields, bases=(Message,), frozen=True))
 
     rpc._create_reply_decoder = create_partial_decoder
-    version_poller.apply_page_deltas = lambda pages, update: {}
+    version_poller.apply_page_deltas = lambda pages, update: _has_dropped_voter(bytes(update.page_deltas))
 
 
 class AgentConnection:
@@ -218,14 +233,16 @@ class StandInLoader:
         if self._lease.select_applicable_version() > self._lease.applied_version:
             self._apply_version()
 
-    def add_version(self, header: VersionHeader, pages: object) -> None:
+    def add_version(self, header: VersionHeader, drops_voters: bool) -> None:
         lease, version = self._lease, header.version
         if (
             version > self._known_version
             or lease.select_proposal() < version == lease.active_version < self._known_version
         ):
             self._known_version = max(self._known_version, version)
-            self._start_load(0 if self._is_prefetched else LOAD_SECONDS, self._finish_load, version)
+            self._start_load(
+                0 if self._is_prefetched and not drops_voters else LOAD_SECONDS, self._finish_load, version
+            )
             self._is_prefetched = False
 
     def prefetch_models(self, update: protocol.VersionUpdate) -> None:
@@ -274,6 +291,8 @@ class StandInNode:
         # By id, the indexes of this gateway's erasures whose client still waits.
         self._awaited_indexes: dict[str, int] = {}
         self._feed = ErasureFeed(self._gateway_leader, self._awaited_indexes)
+        self._window = AdmissionWindow()
+        self._submissions = GroupQueue(self._submit_group, GROUP_ID_COUNT, MAX_QUEUED_IDS, MAX_SUBMITTED_GROUPS)
         self._agent: Any = AgentConnection(Agent(settings, self._create_pool(), self._tasks))
 
     async def run_processes(self) -> None:
@@ -282,6 +301,7 @@ class StandInNode:
             for coroutine in (
                 self._run_store(),
                 self._follow_erasures(),
+                self._submissions.process_groups(),
                 self._run_ingest(),
                 *(self._run_trainer() for _ in range(size.slots_per_node)),
                 *(self._run_predictor(index) for index in range(size.predictors_per_node)),
@@ -341,11 +361,20 @@ class StandInNode:
         )
         tombstones = generator.bytes(TOMBSTONE_BYTES * id_count)
         erasure = protocol.ErasureRequest(erasure_id, 0, tombstones, np.asarray(shard_indexes, "<u2").tobytes())
-        self._awaited_indexes[erasure_id] = index
-        self._feed.report_new_id()
-        while not (statuses := await self._try_call(self._gateway_leader, protocol.SubmitErasures([erasure]))):
-            pass
-        self._record_statuses(statuses)
+        while True:
+            try:
+                with self._window.track_request(self._shared.size.nodes):
+                    self._awaited_indexes[erasure_id] = index
+                    self._feed.report_new_id()
+                    return await self._submissions.submit_item(erasure, id_count)
+            except ExpungeError as error:
+                self._counts[Count.REFUSALS if isinstance(error, OverloadedError) else Count.FAILED_CALLS] += 1
+                await asyncio.sleep(1)
+
+    async def _submit_group(self, erasures: list[protocol.ErasureRequest]) -> list[None]:
+        request = protocol.SubmitErasures(erasures)
+        self._record_statuses(await self._gateway_leader.call(request, SUBMIT_TIMEOUT_SECONDS))
+        return [None] * len(erasures)
 
     async def _follow_erasures(self) -> None:
         while True:
@@ -427,7 +456,7 @@ class StandInNode:
             offers[job.attempt_id] = protocol.OfferedJob(job)
             indexes = shared.find_erasures(shard_index, trained_count, shared.controls["erasure_count"])
             is_due = shared.erasures["scheduled_time"][indexes] <= time.monotonic()
-            seconds = ERASURE_JOB_SECONDS if is_due.any() else INGEST_JOB_SECONDS
+            seconds = shared.size.job_seconds if is_due.any() else INGEST_JOB_SECONDS
             self._counts[Count.ERASURE_JOBS if is_due.any() else Count.INGEST_JOBS] += 1
             async with core_lock:  # A trainer's pipelined jobs share its core.
                 await asyncio.sleep(0.9 * seconds * random.uniform(0.85, 1.15))

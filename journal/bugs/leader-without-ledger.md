@@ -24,7 +24,7 @@ other controllers take over first.
 
 ## Cost
 
-An idle cluster without a ledger majority now also loses its leader at the first erasure, as it already did at the first ingest.
+An idle cluster without a ledger majority now also loses its leader at the first erasure, as it already did at the first ingest. That was [corrected later](leader-resigns-for-a-slow-ledger.md).
 
 ## Tests
 

@@ -9,7 +9,7 @@ from expunge import formats, protocol
 from expunge.catalog import MAX_ENSEMBLE_COUNT, MAX_SHARD_COUNT, get_ensemble_id
 from expunge.config import EnsembleConfig, TrainingSpecification
 from expunge.control import ensembles, ingest
-from expunge.control.status.ensemble_status import create_ensemble_status
+from expunge.control.status.summary import create_status
 from expunge.data.tombstones.sealing import ResultCipher
 from expunge.errors import ConflictError, EnsembleBusyError, InvalidInputError
 from tests.support.control import TICK_SECONDS, ControlDriver, create_reference
@@ -80,7 +80,7 @@ def test_creation_is_idempotent_and_refuses_conflicts(driver):
 
 def test_ensemble_is_not_ready_before_any_predictor_serves_it(driver):
     def get_state():
-        return create_ensemble_status(driver.machine, driver.machine.shards.catalog.get_ensemble("second")).state
+        return create_status(driver.machine, "node-0", 0).ensembles[1].state
 
     assert get_state() == "loading"
     driver.poll_version(loaded_ensemble_ids=(0, 1))
@@ -164,7 +164,7 @@ def test_routes_are_stored_encrypted_and_survive_a_failover(driver):
     ingest_into_all_ensembles(driver)
     assert not any(ALL_LOCAL_INDEXES in value for value in driver.stored.values())
     driver.replace_leader()
-    assert all(shard.batches for shard in driver.machine.shards.by_ensemble[1])
+    assert all(shard.first_batch for shard in driver.machine.shards.by_ensemble[1])
 
 
 def test_ensemble_whose_jobs_never_finish_is_rebuilt_and_never_blocks_ingest(driver, monkeypatch):

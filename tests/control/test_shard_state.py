@@ -27,4 +27,6 @@ def test_one_module_assigns_the_fields_of_a_shard(monkeypatch):
     assert fields_by_module.pop("expunge.control.erasure.tracker") <= {"last_individual_sequence", "last_wave_sequence"}
     # These two mirror the catalog.
     assert fields_by_module.pop("expunge.control.state.shard_table") == {"is_promoted", "ready_sequence"}
+    # These two summarize a row of the matrix.
+    assert fields_by_module.pop("expunge.control.state.batch_matrix") == {"first_batch", "has_many_batches"}
     assert not fields_by_module

@@ -44,7 +44,9 @@ async def test_concurrent_status_requests_share_one_status_and_none_gets_an_earl
         leadership, "ArchiveMonitor", lambda _: Mock(run_checks=AsyncMock(), list_problems=list, is_archive_shared=bool)
     )
     driver = QuorumDriver(settings, store)
-    term = leadership.Leadership(settings, follower.log, state, AsyncMock(), QuorumProbe(settings), guard, driver)
+    term = leadership.Leadership(
+        settings, follower.log, state, AsyncMock(), AsyncMock(), QuorumProbe(settings), guard, driver
+    )
     create_status, commit_changes, may_commit = leadership.create_status, follower.log.commit, asyncio.Event()
     status_count = 0
 

@@ -110,9 +110,7 @@ PLANTED_BUGS = (
         "store_accepts_garbage": PlantedBug("P8", References, "is_known_live", lambda references, key: True),
         "restore_stops_at_watermark": PlantedBug("I9 P2", history, "merge_entries", merge_only_watermarked_entries),
         "restore_reuses_epoch": PlantedBug("I9", history.History, "epoch_start", 0),
-        "batches_never_released": PlantedBug(
-            "machine", IngestTracker, "advance_shard", lambda _, shard: shard.batches.clear()
-        ),
+        "batches_never_released": PlantedBug("machine", IngestTracker, "_release_batch", lambda tracker, batch: None),
         "i3_removed": PlantedBug("I3 machine", ShardTransitions, "is_publishable", lambda *arguments: True),
         "no_ledger_watermark": PlantedBug(
             "I4",
@@ -168,7 +166,7 @@ PLANTED_BUGS = (
             "P2 P8",
             ShardTable,
             "select_shards",
-            lambda table, indexes, routes, *_: select_shards(table, indexes, routes),
+            lambda table, indexes, routes, *_: select_shards(table, indexes, routes, 0),
             FIRST_ENSEMBLE_SEED,
         ),
         "no_vote_floor": PlantedBug("floor", scheduler, "compute_minimum_voter_counts", lambda *arguments: (0, 0)),

@@ -9,7 +9,7 @@ from expunge.config import ClusterConfig, Config, EnsembleConfig, ErasureConfig,
 from expunge.control.leader.polls import answer_poll
 from expunge.control.machine import ControlMachine
 from expunge.recovery.ledger_merge import compute_head
-from tests.support.invariants import check_invariants
+from tests.support.invariants import check_invariants, check_status_rows
 
 NODES = tuple(NodeConfig(f"node-{index}") for index in range(3))
 TICK_SECONDS = 0.11
@@ -97,6 +97,7 @@ class ControlDriver:
         replies = [machine.handle_request(request) for request in requests]
         changes = machine.finish_iteration().state
         check_invariants(machine)
+        check_status_rows(machine)
         self.stored = {key: value for key, value in (self.stored | changes).items() if value is not None}
         self.commit_number += 1
         machine.handle_commit(self.commit_number, self.now)

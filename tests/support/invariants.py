@@ -9,6 +9,7 @@ from collections import Counter
 
 from expunge.control.machine import ControlMachine
 from expunge.control.state.entities import Erasure, Shard
+from expunge.control.status.shard_rows import PromotedRows, ShardRows
 from expunge.errors import InvariantError
 from expunge.formats import EPOCH_SHIFT
 
@@ -22,6 +23,14 @@ def check_invariants(machine: ControlMachine) -> None:
         _check_erasure(machine, erasure)
     _check_counts(machine, erasures)
     _check_attempts(machine)
+
+
+def check_status_rows(machine: ControlMachine) -> None:
+    """The rows that a leader keeps between two statuses equal new ones. This would double a simulation's time."""
+    rows = vars(machine).setdefault("checked_rows", PromotedRows(machine)).get_current_rows()
+    expected = ShardRows(machine, machine.shards.promoted)
+    if rows.rows != expected.rows or rows.columns.tobytes() != expected.columns.tobytes():
+        raise InvariantError(f"the status has the outdated {rows.rows=}, {rows.columns=}: {expected.rows=}")
 
 
 def _check_shard(machine: ControlMachine, shard: Shard, erasures: list[Erasure]) -> None:
@@ -43,7 +52,7 @@ def _check_shard(machine: ControlMachine, shard: Shard, erasures: list[Erasure])
         raise InvariantError(f"untrained_shards is wrong about shard {record.index}")
     if shard.is_promoted and not shard.is_built:
         raise InvariantError(f"shard {record.index} is promoted before the end of its build")
-    if shard.batches and shard.untrained_time is None:
+    if shard.first_batch and shard.untrained_time is None:
         raise InvariantError(f"P7: shard {record.index} has new records, and no job is due for them")
 
 
@@ -82,7 +91,10 @@ def _check_counts(machine: ControlMachine, erasures: list[Erasure]) -> None:
         key for shard in machine.shards for key in shard.record.copy_target_ids
     ):
         raise InvariantError(f"{machine.shards.pending_copy_counts=} are not those of the shards")
-    if {batch for shard in machine.shards for batch in shard.batches} != set(machine.ingest.batches.values()):
+    batch_lists = [machine.ingest.matrix.list_batches(shard) for shard in machine.shards]
+    if [next(iter(batches), None) for batches in batch_lists] != [shard.first_batch for shard in machine.shards]:
+        raise InvariantError("the first batches of the shards are not those of the matrix")
+    if {batch for batches in batch_lists for batch in batches} != set(machine.ingest.batches.values()):
         raise InvariantError(f"the batches {list(machine.ingest.batches)} are not those that a shard still needs")
 
 

@@ -284,7 +284,7 @@ class EnsembleManager:
         )
         self._ingest.close_all_attempts()
         for shard in self._shards.promoted:
-            if shard.record.manifest or shard.batches:  # A shard without records may have markers.
+            if shard.record.manifest or shard.first_batch:  # A shard without records may have markers.
                 self._transitions.add_copy_target(shard, ensemble.id)
         # After a restore, the promoted ensemble may itself still await records from the others.
         for shard in self._shards:

@@ -130,6 +130,8 @@ class Tick(Struct, frozen=True):
     is_archive_shared: bool = True
     # False while `is_archive_shared` only means that the other members are slow to answer. Purges wait for this.
     is_archive_verified: bool = True
+    # With False, it only answers the polls of the predictors and the grantors.
+    starts_iteration: bool = True
 
 
 class RequestReceived(Struct, frozen=True):
@@ -177,6 +179,8 @@ class LedgerCommandFailed(Struct, frozen=True):
 
     command: LedgerCommand
     message: str
+    # The other controllers cannot write to the ledger either, so none could take over.
+    is_outage_shared: bool = False
 
 
 class ArchiveUpdated(Struct, frozen=True):

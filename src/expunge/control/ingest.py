@@ -7,10 +7,25 @@ memory: without them, as after a change of leader, a batch may hold any user.
 """
 
 import math
+from bisect import bisect_right
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
+from itertools import compress, filterfalse, islice
+from operator import attrgetter
 
-from expunge.control.state.entities import BATCH_PREFIX, BatchRecord, Shard, UncompactedBatch, get_batch_key
+import numpy as np
+from numpy.typing import NDArray
+
+from expunge.catalog import DEFAULT_ENSEMBLE_ID
+from expunge.control.state.batch_matrix import BatchMatrix
+from expunge.control.state.entities import (
+    BATCH_PREFIX,
+    BatchRecord,
+    Shard,
+    UncompactedBatch,
+    decode_index_array,
+    get_batch_key,
+)
 from expunge.control.state.shard_table import ShardTable
 from expunge.control.state.write_batch import WriteBatch, load_values
 from expunge.data.tombstones.sealing import RouteCipher
@@ -40,6 +55,7 @@ USER_PREFIX_BYTES = 4
 # The limits of the prefixes of one batch and of all batches. Each takes about 70 bytes in a set.
 MAX_BATCH_USER_COUNT = 20_000
 MAX_TRACKED_USER_COUNT = 400_000
+_get_filtered_sequence = attrgetter("record.filtered_sequence")
 
 
 @dataclass(frozen=True, slots=True)
@@ -66,6 +82,7 @@ class IngestTracker:
         self._shards = shards
         self.attempts: dict[int, OpenIngestAttempt] = {}
         self.batches: dict[int, UncompactedBatch] = {}
+        self.matrix = BatchMatrix(shards, MAX_SHARD_BATCHES)
         # The user prefixes of the batches that are filtered through the ledger's head, and their total count.
         self._batch_prefixes: dict[UncompactedBatch, frozenset[int]] = {}
         self._prefix_count = 0
@@ -76,13 +93,16 @@ class IngestTracker:
         # The batches through this number are compacted to make room. A refusal last found some left at this time.
         self._last_compacting_number = 0
         self._compaction_end_time = -math.inf
+        compacted_numbers = {
+            key: np.array([shard.record.compacted_batch_number for shard in items])
+            for key, items in shards.by_ensemble.items()
+        }
         for record in sorted(load_values(stored, BATCH_PREFIX, BatchRecord), key=lambda record: record.batch.number):
-            needing_shards = [
-                shard
-                for shard in self._list_shards(record)
-                if shard.record.compacted_batch_number < record.batch.number
-            ]
-            self._track_batch(record, needing_shards, now)
+            local_indexes = {
+                key: indexes[compacted_numbers[key][indexes] < record.batch.number]
+                for key, indexes in self._decode_indexes(record).items()
+            }
+            self._track_batch(record, local_indexes, now)
 
     def check_capacity(self) -> None:
         is_full = len(self.batches) >= MAX_UNCOMPACTED_BATCHES and (
@@ -114,7 +134,7 @@ class IngestTracker:
     def count_pending_batches(self, shards: list[Shard]) -> int:
         """Return the number of batches from the oldest one that any of `shards` has yet to compact."""
         first_number = min(
-            (shard.batches[0].record.batch.number for shard in shards if shard.batches), default=math.inf
+            (shard.first_batch.record.batch.number for shard in shards if shard.first_batch), default=math.inf
         )
         return sum(number >= first_number for number in self.batches)
 
@@ -140,13 +160,13 @@ class IngestTracker:
     def add_batch(
         self, batch_number: int, batch_object: BatchObject, request: CommitBatch, attempt: OpenIngestAttempt, now: float
     ) -> list[Shard]:
-        """Return the shards that have records in the batch."""
+        """Return the shards for which it is the first batch, or which now have MAX_SHARD_BATCHES."""
         new_batch = Batch(batch_number, batch_object, attempt.cutoff_day)
         record = BatchRecord(new_batch, attempt.filtered_sequence, request.shard_indexes, request.is_bulk)
         record.sealed_routes = self._cipher.seal_routes(request.routes, batch_object.reference.key)
         self._write_batch.save(get_batch_key(batch_number), record)
-        self._track_batch(record, shards := self._list_shards(record), now)
-        if not shards:  # A copy job wrote the batch for an ensemble that was deleted meanwhile.
+        shards = self._track_batch(record, local_indexes := self._decode_indexes(record), now)
+        if not local_indexes:  # A copy job wrote the batch for an ensemble that was deleted meanwhile.
             self._release_batch(self.batches[batch_number])
         elif request.user_prefixes is not None and self._prefix_count < MAX_TRACKED_USER_COUNT:
             batch = self.batches[batch_number]
@@ -180,28 +200,24 @@ class IngestTracker:
     def _forget_prefixes(self, batch: UncompactedBatch) -> None:
         self._prefix_count -= len(self._batch_prefixes.pop(batch, ()))
 
-    def _list_shards(self, record: BatchRecord) -> list[Shard]:
+    def _decode_indexes(self, record: BatchRecord) -> dict[int, NDArray[np.intp]]:
+        """Return the local indexes of the batch's shards, for each ensemble that still exists and has any."""
         routes = self._cipher.open_routes(record.sealed_routes, record.batch.object.reference.key)
-        return self._shards.select_shards(record.shard_indexes, routes)
+        routes = {**routes, DEFAULT_ENSEMBLE_ID: record.shard_indexes}
+        return {key: decode_index_array(routes[key]) for key in self._shards.by_ensemble if routes.get(key)}
 
-    def _track_batch(self, record: BatchRecord, shards: list[Shard], now: float) -> None:
+    def _track_batch(self, record: BatchRecord, local_indexes: dict[int, NDArray[np.intp]], now: float) -> list[Shard]:
         batch = self.batches[record.batch.number] = UncompactedBatch(record, now)
         if record.is_bulk:
             self._bulk_batch_count += 1
             upload_seconds = record.batch.object.reference.size / BULK_BYTES_PER_SECOND
             self.bulk_end_time = max(self.bulk_end_time, now + upload_seconds)
-        for shard in shards:
-            shard.batches.append(batch)
-        batch.shards, batch.uncompacted_count = shards, len(shards)
+        return self.matrix.add_batch(batch, local_indexes)
 
     def advance_shard(self, shard: Shard) -> None:
         """Release the batches that `shard.record.compacted_batch_number` has reached."""
-        batches, compacted_number = shard.batches, shard.record.compacted_batch_number
-        while batches and batches[0].record.batch.number <= compacted_number:
-            batch = batches.popleft()
-            batch.uncompacted_count -= 1
-            if batch.uncompacted_count == 0:
-                self._release_batch(batch)
+        for batch in self.matrix.remove_batches(shard, shard.record.compacted_batch_number):
+            self._release_batch(batch)
 
     def _release_batch(self, batch: UncompactedBatch) -> None:
         del self.batches[batch.record.batch.number]
@@ -224,18 +240,18 @@ class IngestTracker:
         # The compaction of an import's batches rewrites most segments, so it starts as late as possible.
         has_excess = count - self._bulk_batch_count >= limit // 4 or count >= limit * 7 // 8
         excess_count = count // 2 + 1 if has_excess else 0
-        shards: list[Shard] = []
-        for index, (number, batch) in enumerate(self.batches.items()):
-            is_excess = index < excess_count or number <= self._last_compacting_number
-            delays_purge = batch.record.filtered_sequence < purge_sequence
-            if is_excess > batch.is_excess or delays_purge > batch.delays_purge:
-                batch.is_excess |= is_excess
-                batch.delays_purge |= delays_purge
-                shards += [shard for shard in batch.shards if shard.batches and shard.batches[0] is batch]
-        return shards
+        excess_count = max(excess_count, bisect_right(list(self.batches), self._last_compacting_number))
+        excess = list(filterfalse(attrgetter("is_excess"), islice(self.batches.values(), excess_count)))
+        unmarked = list(filterfalse(attrgetter("delays_purge"), self.batches.values())) if purge_sequence else []
+        delaying = list(compress(unmarked, map(purge_sequence.__gt__, map(_get_filtered_sequence, unmarked))))
+        for batch in excess:
+            batch.is_excess = True
+        for batch in delaying:
+            batch.delays_purge = True
+        return [shard for batch in excess + delaying for shard in batch.first_shards]
 
     def get_filtered_sequence(self) -> float:
         """Return a sequence through which every batch, written or not, is filtered."""
         sequences = [attempt.filtered_sequence for attempt in self.attempts.values()]
-        sequences += [batch.record.filtered_sequence for batch in self.batches.values()]
+        sequences += map(_get_filtered_sequence, self.batches.values())
         return min(sequences, default=math.inf)

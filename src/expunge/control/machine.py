@@ -10,6 +10,7 @@
 
 import math
 from collections.abc import Iterable, Mapping
+from operator import attrgetter
 from typing import Any, NamedTuple
 
 import msgspec
@@ -20,6 +21,7 @@ from expunge.config import Config, Quorum
 from expunge.control.ensembles import EnsembleManager
 from expunge.control.erasure.archive_progress import ArchiveProgress
 from expunge.control.erasure.purge import PurgeTracker
+from expunge.control.erasure.shard_references import ShardReferenceList, create_references
 from expunge.control.ingest import IngestTracker, OpenIngestAttempt
 from expunge.control.loading import LoadedState, load_state
 from expunge.control.nodes.membership import Membership
@@ -96,6 +98,7 @@ class ControlMachine:
         self.membership.apply_catalog(self.shards.catalog)
         self.replaced_volumes = ReplacedVolumeTracker(self.write_batch, stored, self.membership)
         self.purge = PurgeTracker(self.membership, leader_term)
+        self._references = ShardReferenceList(self.shards)
         self.unread_data = next(load_values(stored, UNREAD_DATA_KEY, protocol.UnreadData), None)
         self.unread_disks = UnreadDiskTracker(
             self.write_batch, stored, self.membership, None if config.cluster.s3 else self.unread_data
@@ -106,7 +109,7 @@ class ControlMachine:
         self.transitions = ShardTransitions(
             self.write_batch, self.shards, self.versions, self.erasures, self.ingest, self.trainers
         )
-        self.transitions.record_new_records([shard for shard in self.shards if shard.batches], now)
+        self.transitions.record_new_records([shard for shard in self.shards if shard.first_batch], now)
         for key in list_registration_keys(stored):  # The takeover has waited for their leases.
             self.write_batch.save(key, None)
         self.adopter = JobAdopter(
@@ -361,9 +364,9 @@ class ControlMachine:
         # An export omits a record only once no rollback can return it. In an outage of the archive, the cutoff stays.
         if self.archive.is_shared and not self.archive.is_lagging(self.now):
             self.retention.check_cutoff_in_effect(self.unix_time)
-        snapshot = create_snapshot(shard, "copy", self.header)
+        snapshot = create_snapshot(shard, "copy", self.header, self.ingest)
         # The pinned objects may hold records that were erased after the lowest of these, so their purge must wait.
-        sequences = [batch.record.filtered_sequence for batch in shard.batches]
+        sequences = [batch.record.filtered_sequence for batch in self.ingest.matrix.list_batches(shard)]
         sequences.append(shard.unclean[0].sequence - 1 if shard.unclean else snapshot.erasure_sequence)
         pin_id = self._create_attempt_id()
         self._save_header()  # The commit proves that this leader is current, and so that the snapshot is.
@@ -470,9 +473,8 @@ class ControlMachine:
         self._apply_volume_policy()
         self.trainers.set_storage_nodes(self.membership.list_placed_nodes())
         self._drop_old_skipped_attempts()
-        self.purge.advance_erasures(
-            self.erasures, self.ingest.get_filtered_sequence(), self.archive, self.now, self.unix_time
-        )
+        filtered_sequence = self.ingest.get_filtered_sequence() if self.erasures.clean else 0
+        self.purge.advance_erasures(self.erasures, filtered_sequence, self.archive, self.now, self.unix_time)
 
     def _apply_volume_policy(self) -> None:
         """After a recovery, a replaced volume may hold the only copy of some records, so the operator decides."""
@@ -488,7 +490,7 @@ class ControlMachine:
         return protocol.Job(
             self._create_attempt_id(),
             kind,
-            create_snapshot(shard, kind, self.header),
+            create_snapshot(shard, kind, self.header, self.ingest),
             self.shards.ensembles[get_ensemble_id(shard.record.index)],
             tuple(filter(None, map(self.shards.catalog.find_ensemble, target_ids))),
         )
@@ -524,23 +526,25 @@ class ControlMachine:
 
     def _create_sweep_view(self) -> SweepView:
         snapshots = [pin.snapshot for pin in self.purge.pins.values()]
-        shard_references = [(shard.record.index, shard.record.manifest, shard.record.model) for shard in self.shards]
-        shard_references += [(snapshot.shard_index, snapshot.manifest, snapshot.model) for snapshot in snapshots]
-        shard_references += [(item.record.index, None, model) for item in self.shards if (model := item.retained_model)]
-        retained = [ShardReferences(index, None, model) for index, model in self.activation.list_retained_models()]
-        batches = [batch.record.batch for batch in self.ingest.batches.values()]
-        batches += [batch for snapshot in snapshots for batch in snapshot.batches]
+        shards = self._references.list_references()
+        shards += [create_references(item.shard_index, item.manifest, item.model) for item in snapshots]
+        audited_shards = filter(attrgetter("retained_model"), self.shards)
+        shards += [create_references(item.record.index, None, item.retained_model) for item in audited_shards]
+        shards += [ShardReferences(index, None, model) for index, model in self.activation.list_retained_models()]
+        batches = list(map(attrgetter("record.batch.object.reference"), self.ingest.batches.values()))
+        batches += {
+            batch.object.reference
+            for snapshot in snapshots
+            for batch in snapshot.batches
+            if batch.number not in self.ingest.batches
+        }
         return SweepView(
             self.leader_term,
             self.purge.round,
             self.header.reserved_attempt_id,
             [*self.trainers.list_open_attempt_ids(), *self.ingest.attempts],
-            [
-                ShardReferences(index, manifest, model.reference if model else None)
-                for index, manifest, model in shard_references
-            ]
-            + retained,
-            list({batch.object.reference for batch in batches}),
+            shards,
+            batches,
             self.membership.list_placed_nodes(),
             self.unread_data,
             catalog=self.shards.catalog,

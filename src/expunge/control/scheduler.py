@@ -359,7 +359,7 @@ def is_rewrite_overdue(shard: Shard, now: float) -> bool:
     overdue_time = now - get_rewrite_delay_seconds(shard, shard.is_in_wave)
     if shard.needs_reset or (shard.unclean_time is not None and shard.unclean_time <= overdue_time):
         return True
-    return bool(shard.batches) and shard.batches[0].commit_time <= overdue_time
+    return shard.first_batch is not None and shard.first_batch.commit_time <= overdue_time
 
 
 def is_wave_rewrite(shard: Shard) -> bool:

@@ -16,7 +16,7 @@ from collections.abc import Collection, Iterable, Mapping
 from expunge.catalog import Catalog, create_default_catalog
 from expunge.config import Config
 from expunge.control.erasure.tracker import ErasureTracker
-from expunge.control.ingest import MAX_SHARD_BATCHES, IngestTracker
+from expunge.control.ingest import IngestTracker
 from expunge.control.nodes.attempt_index import list_earlier_attempts
 from expunge.control.nodes.trainers import TRAINER_TIMEOUT_SECONDS, Trainer, TrainerPool
 from expunge.control.scheduler import (
@@ -61,7 +61,7 @@ def load_shards(stored: Mapping[str, bytes], config: Config, now: float) -> Shar
     return ShardTable(catalog or create_default_catalog(config.get_specification()), shards)
 
 
-def create_snapshot(shard: Shard, kind: JobKind, header: HeaderRecord) -> ShardSnapshot:
+def create_snapshot(shard: Shard, kind: JobKind, header: HeaderRecord, ingest: IngestTracker) -> ShardSnapshot:
     """A train job, a copy job or a reset applies every tombstone. The others must keep the voting model's records."""
     record, is_reset = shard.record, kind == "rewrite" and shard.needs_reset
     applies_all_tombstones = is_reset or kind in ("train", "copy")
@@ -69,7 +69,7 @@ def create_snapshot(shard: Shard, kind: JobKind, header: HeaderRecord) -> ShardS
     return ShardSnapshot(
         record.index,
         record.manifest,
-        batches=[] if kind == "audit" else [batch.record.batch for batch in shard.batches],
+        batches=[] if kind == "audit" else ingest.matrix.list_stored_batches(shard),
         batch_number=record.compacted_batch_number if kind == "audit" else header.last_batch_number,
         erasure_sequence=header.ledger_head.sequence if applies_all_tombstones else record.trained_sequence,
         ledger_head=header.ledger_head,
@@ -119,11 +119,11 @@ class ShardTransitions:
     # Work that becomes due
 
     def record_new_records(self, shards: Iterable[Shard], now: float) -> None:
+        """`shards` have got their first batch, or MAX_SHARD_BATCHES."""
         for shard in shards:
+            self.changed_shards[shard] = None
             if shard.untrained_time is None:
-                shard.untrained_time, self.changed_shards[shard] = now, None
-            elif (batch_count := len(shard.batches)) == 1 or batch_count == MAX_SHARD_BATCHES:
-                self.changed_shards[shard] = None
+                shard.untrained_time = now
 
     def record_lost_model(self, shard: Shard) -> None:
         """The shard keeps voting on the predictors that have loaded the model, until a train job replaces it."""
@@ -325,7 +325,7 @@ class ShardTransitions:
             self._erasures.add_restored_digests(shard, weights_digest)
             self._erasures.add_results(result.results, weights_digest)
         self._commit_manifest(shard, attempt, result, now, unix_time)
-        shard.untrained_time = shard.batches[0].commit_time if shard.batches else None
+        shard.untrained_time = shard.first_batch.commit_time if shard.first_batch else None
         shard.last_training_time, shard.last_publication_time = attempt.start_time, now
         shard.has_backlog = bool(shard.unenforced) and not is_fence_allowed
         if not shard.is_promoted and is_audit_overdue(shard, now):

@@ -19,3 +19,8 @@ class Pacer:
         self._full_time = max(self._full_time, now) + interval_seconds
         delay_seconds = self._full_time - self._burst_count * interval_seconds - now
         return delay_seconds if delay_seconds >= MIN_DELAY_SECONDS else 0
+
+    def reserve_bounded_start(self, interval_seconds: float, now: float) -> float:
+        """Like `reserve_start`, for a caller that may start before its delay ends. No debt exceeds one token."""
+        self._full_time = min(self._full_time, now + self._burst_count * interval_seconds)
+        return self.reserve_start(interval_seconds, now)

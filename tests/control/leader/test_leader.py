@@ -145,6 +145,16 @@ def test_idle_leader_steps_down_when_a_ledger_command_before_any_commit_times_ou
     assert driver.take_commands(events.StepDown)
 
 
+def test_leader_repeats_an_overdue_ledger_command_while_the_standbys_cannot_write_either(driver):
+    lookup = driver.submit_erasure("gateway")
+    driver.now += leader.LEDGER_TIMEOUT_SECONDS + 1
+    assert driver.leader.get_ledger_wait_seconds(driver.now) == leader.LEDGER_TIMEOUT_SECONDS + 1
+    driver.send_event(events.LedgerCommandFailed(lookup, "no quorum", is_outage_shared=True))
+    driver.now += 1
+    driver.send_event(events.Tick())
+    assert (driver.take_commands(events.ReadFinishedErasures), driver.take_commands(events.StepDown)) == ([lookup], [])
+
+
 def test_timeout_of_a_ledger_command_does_not_count_from_an_earlier_one_that_succeeded(driver):
     driver.start_admission_commit(driver.submit_erasure("gateway"))
     driver.now += leader.LEDGER_TIMEOUT_SECONDS + 1

@@ -47,7 +47,7 @@ def test_unpromoted_shard_is_rewritten_and_trained_under_live_ingest():
     erase_user(driver, 0, 0)
     run_timed_jobs(driver, 2, 15, lambda: ingest_into_all_ensembles(driver))
     assert not any(shard.unclean for shard in driver.machine.shards)
-    assert all(shard.last_training_time > driver.now - 6 for shard in driver.machine.shards if shard.batches)
+    assert all(shard.last_training_time > driver.now - 6 for shard in driver.machine.shards if shard.first_batch)
 
 
 @pytest.mark.parametrize("first_erased_index", [0, 2])

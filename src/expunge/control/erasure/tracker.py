@@ -298,10 +298,11 @@ class ErasureTracker:
             if not erasure.is_individual:
                 is_wave_job = True
                 self.wave.count_retrained_shards(erasure, 1)
+            if shard.attempt is not None and shard.attempt.result is not None:
+                self.stages.record_job(erasure, shard.attempt)
             if not erasure.untrained_count:
                 self._await_activation(erasure)
-                if shard.attempt is not None and shard.attempt.result is not None:
-                    self.stages.record_last_job(erasure, shard.attempt)
+                self.stages.record_publication(erasure)
         if is_wave_job and shard.attempt is not None and shard.attempt.result is not None:
             self.wave.count_job(shard, shard.attempt)
         for erasure in _pop_erasures(shard.unclean, shard.record.clean_sequence):
@@ -397,6 +398,11 @@ class ErasureTracker:
         """Return the highest version that the ledger archive must have before an acknowledgment, or 0."""
         enforcements = self._enforcements or self._unarchived_enforcements
         return enforcements[-1].version if enforcements else 0
+
+    def has_enforced_erasures(self, enforced_version: float) -> bool:
+        """Return whether an acknowledgment may wait for nothing but the leader's own writes."""
+        is_enforced = bool(self._enforcements) and self._enforcements[0].version <= enforced_version
+        return is_enforced or bool(self._unarchived_enforcements or self.uncopied or self._copied_statuses)
 
     def acknowledge_erasures(
         self, enforced_version: float, commit_watermark: int, archive: ArchiveProgress, unix_time: float

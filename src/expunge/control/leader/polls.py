@@ -3,12 +3,13 @@
 import enum
 from collections.abc import Collection, Hashable
 from itertools import chain
+from operator import attrgetter
 from typing import Any
 
 import msgspec
 
 from expunge import protocol
-from expunge.catalog import EnsembleDefinition, get_required_resources, is_plug_in
+from expunge.catalog import EnsembleDefinition, get_required_resources
 from expunge.control.leader.poll_batches import BatchResult, PollPredictors, PollTrainers
 from expunge.control.machine import ControlMachine
 
@@ -22,9 +23,23 @@ POLL_TYPES = (
     protocol.ConfirmRetention,
 )
 
+# The reply to every idle trainer's expired poll.
+_IDLE_ASSIGNMENT = protocol.JobAssignment([], [], [])
+# The reply to a predictor's poll depends on these fields alone.
+_get_version_state = attrgetter(
+    "known_version",
+    "known_active_version",
+    "known_prefetch_number",
+    "applied_version",
+    "loaded_versions",
+    "unreadable_keys",
+    "nodes_digest",
+)
+_get_node_name = attrgetter("node_name")
 
-class Topic(enum.Enum):
-    """What a held poll waits for. The id of a trainer or of an erasure is a topic too."""
+
+class Topic(enum.IntEnum):
+    """What a held poll waits for. The id of a trainer or of an erasure, and the name of a node, are topics too."""
 
     ITERATION = enum.auto()
     SWEEP_VIEW = enum.auto()
@@ -37,7 +52,7 @@ def list_topics(request: protocol.Request[Any]) -> Collection[Hashable]:
         case PollPredictors() | protocol.PollVersion():
             return (Topic.VERSIONS,)
         case PollTrainers():
-            return dict.fromkeys([poll.trainer_id for poll in request.polls])
+            return dict.fromkeys(map(_get_node_name, request.polls))
         case protocol.PollJobs():
             return (request.trainer_id,)
         case protocol.PollSweep():
@@ -58,8 +73,9 @@ class TopicTracker:
 
     def take_iteration_topics(self) -> list[Hashable]:
         machine = self._machine
-        topics: list[Hashable] = [Topic.ITERATION, *sorted(machine.trainers.changed_trainer_ids)]
-        machine.trainers.changed_trainer_ids.clear()
+        changed_trainers = machine.trainers.changed_trainers
+        topics: list[Hashable] = [Topic.ITERATION, *sorted(changed_trainers), *changed_trainers.values()]
+        changed_trainers.clear()
         if machine.purge.view is not self._view:
             topics.append(Topic.SWEEP_VIEW)
         if (cursor := machine.erasures.get_feed_cursor()) != self._feed_cursor:
@@ -74,15 +90,19 @@ class TopicTracker:
 
 
 def apply_poll(machine: ControlMachine, request: protocol.Request[Any]) -> None:
-    for poll in request.polls if isinstance(request, PollTrainers) else (request,):
-        machine.handle_request(poll)
+    if isinstance(request, PollTrainers):
+        for poll in request.polls:
+            if not machine.trainers.record_known_poll(poll, machine.now):
+                machine.handle_request(poll)
+    else:
+        machine.handle_request(request)
 
 
 def answer_poll(machine: ControlMachine, request: protocol.Request[Any], is_expired: bool, now: float) -> Any:
     """Return the reply to `request`, or None if nothing has changed. An expired poll gets a reply where one exists."""
     match request:
         case PollPredictors():
-            updates = [_answer_predictor(machine, poll, is_expired, now) for poll in request.polls]
+            updates = _answer_predictors(machine, request.polls, is_expired, now)
             return release_batch(machine, request, now, updates) if is_expired or any(updates) else None
         case PollTrainers():
             assignments = [_answer_trainer(machine, poll, is_expired, now) for poll in request.polls]
@@ -117,6 +137,19 @@ def release_batch(
     return BatchResult(replies or [])
 
 
+def _answer_predictors(
+    machine: ControlMachine, requests: list[protocol.PollVersion], is_expired: bool, now: float
+) -> list[protocol.VersionUpdate | None]:
+    """The predictors of a node are mostly in one state, whose reply is computed once."""
+    updates: list[protocol.VersionUpdate | None] = []
+    last_state = update = None
+    for request in requests:
+        if (state := _get_version_state(request)) != last_state:
+            last_state, update = state, _answer_predictor(machine, request, is_expired, now)
+        updates.append(update)
+    return updates
+
+
 def _answer_predictor(
     machine: ControlMachine, request: protocol.PollVersion, is_expired: bool, now: float
 ) -> protocol.VersionUpdate | None:
@@ -145,21 +178,24 @@ def _answer_trainer(
     if trainer is None and request.offers is None:
         nodes = machine.membership.list_changed_nodes(request.nodes_digest)
         return protocol.JobAssignment(request.known_attempt_ids, [], nodes, requests_offers=True)
-    jobs = trainer.list_jobs() if trainer else []
-    attempt_ids = [job.attempt_id for job in jobs]
+    if trainer and not (is_expired or request.known_attempt_ids or trainer.slots or trainer.ending_jobs):
+        return None
+    jobs = {job.attempt_id: job for job in trainer.list_jobs()} if trainer else {}
     running_ids = set(request.known_attempt_ids).difference(trainer.finished_attempt_ids if trainer else ())
-    if set(attempt_ids) == running_ids and not is_expired:
+    if jobs.keys() == running_ids and not is_expired:
         return None
     if trainer:
         # The trainer could not poll again while this poll was held, however long a commit took.
         trainer.contact_time = now
         trainer.finished_attempt_ids.clear()
-    new_jobs = [job for job in jobs if job.attempt_id not in request.known_attempt_ids]
-    plug_ins = [item for item in machine.shards.catalog.ensembles if is_plug_in(item.specification)]
+    nodes = machine.membership.list_changed_nodes(request.nodes_digest)
+    plug_ins = machine.shards.plug_in_ensembles
+    if not jobs and not nodes and not plug_ins:
+        return _IDLE_ASSIGNMENT
     return protocol.JobAssignment(
-        attempt_ids,
-        new_jobs,
-        machine.membership.list_changed_nodes(request.nodes_digest),
+        list(jobs),
+        [job for attempt_id, job in jobs.items() if attempt_id not in request.known_attempt_ids],
+        nodes,
         plug_in_ensemble_ids=tuple(ensemble.id for ensemble in plug_ins),
         unchecked_ensemble=_find_unchecked_ensemble(machine, plug_ins, request.trainer_id),
     )

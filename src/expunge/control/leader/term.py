@@ -56,7 +56,7 @@ MAX_UNANSWERED_REQUESTS = 20_000
 MAX_JOINS_PER_ITERATION = 4
 # A reply that shows a version waits this long at most until a predictor serves that version.
 MAX_ACTIVATION_WAIT_SECONDS = 1
-# A leader whose ledger command has failed for this long steps down, since a standby may still reach the ledger.
+# A leader whose ledger command has failed for this long steps down, unless no standby reaches the ledger either.
 LEDGER_TIMEOUT_SECONDS = 5
 RETRY_DELAY_SECONDS = 0.05
 # A leader without an event for this long was stalled. It reads the requests of that time within as long again.
@@ -69,6 +69,7 @@ CATALOG_REQUEST_TYPES = (
     protocol.SetThresholds,
     protocol.FinalizeUpgrade,
 )
+_VERSION_POLL_TYPES = (PollPredictors, protocol.PollVersion)
 # The type of the event that confirms each type of ledger command.
 _CONFIRMATION_TYPES: dict[type[Command], type[Event]] = {
     events.AppendEntry: events.EntryAppended,
@@ -142,7 +143,9 @@ class Leader:
         self._held_replies: deque[_HeldReply] = deque()
         self._unconfirmed_requests: deque[_UnconfirmedRequest] = deque()
         # Whether a serving poll has arrived since the last Tick, and since the start of the last iteration.
-        self._has_unanswered_poll = self._has_new_report = False
+        self.has_unanswered_poll = self._has_new_report = False
+        # Whether an acknowledgment may wait for an event that has arrived since the start of the last iteration.
+        self.has_urgent_input = False
         self._has_committed = False
         self._committed_change_number = 0
         self._commit_number = machine.leader_term
@@ -161,24 +164,46 @@ class Leader:
     def needs_iteration(self) -> bool:
         """Whether a Tick would find work now, so that the driver should not wait for the periodic one."""
         if self._commit_start is not None:
-            return self._has_unanswered_poll
+            return self.has_unanswered_poll
         has_input = bool(self._queued_requests) or self._has_new_watermark or self._has_new_report
         has_input |= self._archive.needs_iteration
         return has_input or self.admission.needs_iteration or self._history.needs_iteration
 
+    @property
+    def is_committing(self) -> bool:
+        return self._commit_start is not None
+
     def get_commit_seconds(self, now: float) -> float:
         """Return the age of the commit in progress, or 0."""
         return 0 if self._commit_start is None else now - self._commit_start.monotonic_time
+
+    def get_ledger_wait_seconds(self, now: float) -> float:
+        """Return the age of the oldest unconfirmed ledger command, or 0."""
+        return max(0, now + LEDGER_TIMEOUT_SECONDS - min(self._ledger_deadlines.values(), default=math.inf))
 
     def handle_event(self, event: Event, clock: ClockReading) -> list[Command]:
         if clock.monotonic_time > self._last_event_time + STALL_SECONDS:
             self._stall_start_time, self._stall_end_time = self._last_event_time, clock.monotonic_time
             self.machine.activation.expect_predictors(clock.monotonic_time)
         self._last_event_time = clock.monotonic_time
+        if type(event) is events.RequestReceived:
+            self._handle_request(event.request, event.caller, clock)
+        else:
+            self._handle_other_event(event, clock)
+        if not self._commands:
+            return []
+        commands = self._commands.copy()
+        self._commands.clear()
+        for command in commands:
+            if confirmation_type := _CONFIRMATION_TYPES.get(type(command)):
+                self._ledger_deadlines.setdefault(confirmation_type, clock.monotonic_time + LEDGER_TIMEOUT_SECONDS)
+        return commands
+
+    def _handle_other_event(self, event: Event, clock: ClockReading) -> None:
         self._ledger_deadlines.pop(type(event), None)
+        if isinstance(event, events.WatermarkWritten | events.ArchiveUpdated):
+            self._check_acknowledgments()
         match event:
-            case events.RequestReceived():
-                self._handle_request(event.request, event.caller, clock)
             case events.Tick():
                 self._handle_tick(event, clock)
             case events.Committed():
@@ -193,6 +218,7 @@ class Leader:
                 self.admission.handle_lookup(event)
             case events.EntryAppended():
                 self.admission.handle_append(event.head)
+                self.has_urgent_input = True
             case events.FinishedErasuresStored() | events.VersionHistoryStored():
                 self._history.handle_confirmation(event)
             case events.LedgerCommandFailed():
@@ -201,12 +227,6 @@ class Leader:
                 self._archive.handle_update(event)
             case events.ArchiveCommandFailed():
                 self._archive.handle_failure(event, clock.monotonic_time)
-        commands = self._commands.copy()
-        self._commands.clear()
-        for command in commands:
-            if confirmation_type := _CONFIRMATION_TYPES.get(type(command)):
-                self._ledger_deadlines.setdefault(confirmation_type, clock.monotonic_time + LEDGER_TIMEOUT_SECONDS)
-        return commands
 
     def end_term(self) -> list[SendReply]:
         """Return a refusal for each unanswered request. The driver sends no more events."""
@@ -221,14 +241,16 @@ class Leader:
 
     def _handle_request(self, request: protocol.Request[Any], caller: Caller, clock: ClockReading) -> None:
         now = clock.monotonic_time
-        if isinstance(request, POLL_TYPES):
-            apply_request = partial(apply_poll, self.machine, request)
-            self._queue_request(_PendingRequest(caller, apply_request, poll=_create_held_poll(request, caller, now)))
-        elif isinstance(request, PollPredictors | protocol.PollVersion):
+        if isinstance(request, _VERSION_POLL_TYPES):
             for poll in request.polls if isinstance(request, PollPredictors) else (request,):
                 self.machine.predictors.record_poll(poll, now)
-            self._has_unanswered_poll = self._has_new_report = True
+            self.has_unanswered_poll = self._has_new_report = True
             self._hold_poll(self._version_polls, _create_held_poll(request, caller, now), now)
+        elif isinstance(request, protocol.FinishShardJob):
+            self._queue_request(_PendingRequest(caller, partial(self.machine.handle_request, request)))
+        elif isinstance(request, POLL_TYPES):
+            apply_request = partial(apply_poll, self.machine, request)
+            self._queue_request(_PendingRequest(caller, apply_request, poll=_create_held_poll(request, caller, now)))
         elif isinstance(request, protocol.PollGrantor):
             self._handle_serving_poll(_ServingPoll(request, caller, now))
         elif isinstance(request, protocol.SubmitErasures | protocol.OpenIngest) and self._is_full():
@@ -239,6 +261,7 @@ class Leader:
                 self.admission.submit_erasures(request, caller, self._estimate_arrival_time(request, clock))
             except (OverloadedError, CatalogChangedError) as error:
                 self._commands.append(SendReply(caller, error))
+            self.has_urgent_input |= self.admission.needs_iteration
         elif isinstance(request, protocol.ReadFeed):
             self._queue_request(
                 _PendingRequest(caller, partial(read_feed_page, self.machine, self._start_time, request))
@@ -254,12 +277,18 @@ class Leader:
 
     def _handle_serving_poll(self, poll: _ServingPoll) -> None:
         self.machine.record_serving_poll(poll.request, poll.arrival_time)
-        self._has_unanswered_poll = self._has_new_report = True
+        self.has_unanswered_poll = self._has_new_report = True
+        self._check_acknowledgments()
         if poll.request.is_linearizable:
             apply_request = partial(self.machine.handle_request, poll.request)
             self._queue_request(_PendingRequest(poll.caller, apply_request, is_linearizable=True, serving_poll=poll))
         else:
             self._serving_polls.append(poll)
+
+    def _check_acknowledgments(self) -> None:
+        if self.machine.erasures.unacknowledged and not self.has_urgent_input:
+            enforced_version = self.machine.grantors.get_enforced_version()
+            self.has_urgent_input = self.machine.erasures.has_enforced_erasures(enforced_version)
 
     def _estimate_arrival_time(self, request: protocol.SubmitErasures, clock: ClockReading) -> float:
         """P6 counts the time in the socket. The gateway's clock may be offset, so it is trusted only within a stall."""
@@ -304,15 +333,15 @@ class Leader:
         self.machine.archive.is_verified = tick.is_archive_verified
         while self._retries and self._retries[0].due_time <= clock.monotonic_time:
             self._commands.append(self._retries.popleft().command)
-        if self._has_unanswered_poll or self._commit_start is not None:
+        if self.has_unanswered_poll or self._commit_start is not None:
             self._answer_serving_polls(clock.monotonic_time)
-        if self._commit_start is None:
+        if self._commit_start is None and tick.starts_iteration:
             is_heartbeat_due = clock.monotonic_time >= self._last_commit_time + HEARTBEAT_SECONDS
             self._start_iteration(clock, must_commit=is_heartbeat_due and tick.needs_heartbeats)
 
     def _start_iteration(self, clock: ClockReading, must_commit: bool) -> None:
         self.machine.start_iteration(clock.monotonic_time, clock.unix_time)
-        self._has_new_watermark = self._has_new_report = self._archive.needs_iteration = False
+        self._has_new_watermark = self._has_new_report = self._archive.needs_iteration = self.has_urgent_input = False
         self._take_queued_requests()
         for request in self._applied_requests:
             must_commit |= request.is_linearizable
@@ -408,7 +437,7 @@ class Leader:
     # Predictors and grantors
 
     def _answer_serving_polls(self, now: float) -> None:
-        self._has_unanswered_poll = False
+        self.has_unanswered_poll = False
         # Before its first commit, the machine does not know which of its state is committed.
         if not self._has_committed or self.get_commit_seconds(now) > MAX_COMMIT_SECONDS:
             return
@@ -443,7 +472,8 @@ class Leader:
 
     def _handle_ledger_failure(self, event: events.LedgerCommandFailed, now: float) -> None:
         """Repeat the command unchanged, so that one leader never leaves two entries with one sequence."""
-        if now > self._ledger_deadlines.get(_CONFIRMATION_TYPES[type(event.command)], math.inf):
+        is_overdue = now > self._ledger_deadlines.get(_CONFIRMATION_TYPES[type(event.command)], math.inf)
+        if is_overdue and not event.is_outage_shared:
             self._commands.append(events.StepDown(f"the ledger is unavailable: {event.message}"))
         else:
             self._retries.append(_Retry(now + RETRY_DELAY_SECONDS, event.command))

@@ -15,6 +15,8 @@ class AttemptIndex:
         # The attempts with a result, before and after the announcement of their model. Each is in the order of arrival.
         self.finished: dict[Attempt, Shard] = {}
         self.announced: dict[Attempt, Shard] = {}
+        # Those of `finished` whose model did more than add new records to a voter when it was reported.
+        self.urgent: dict[Attempt, Shard] = {}
 
     def count_results(self) -> int:
         return len(self.finished) + len(self.announced)
@@ -25,15 +27,18 @@ class AttemptIndex:
             self.short_train_jobs[attempt] = shard
 
     def record_result(self, attempt: Attempt) -> None:
-        self.finished[attempt] = self.running.pop(attempt)
+        shard = self.finished[attempt] = self.running.pop(attempt)
+        if shard.untrained or shard.is_model_lost or not shard.is_voting:
+            self.urgent[attempt] = shard
         self.short_train_jobs.pop(attempt, None)
 
     def record_announcement(self, attempt: Attempt, prefetch_number: int) -> None:
         attempt.prefetch_number = prefetch_number
         self.announced[attempt] = self.finished.pop(attempt)
+        self.urgent.pop(attempt, None)
 
     def remove_attempt(self, attempt: Attempt) -> None:
-        for attempts in (self.running, self.short_train_jobs, self.finished, self.announced):
+        for attempts in (self.running, self.short_train_jobs, self.finished, self.announced, self.urgent):
             attempts.pop(attempt, None)
 
 

@@ -69,9 +69,10 @@ class Trainer:
 
 def _count_slot(counts: Counter[tuple[SlotResources, bool]], trainer: Trainer, change: int) -> None:
     key = trainer.resources, is_worker_name(trainer.node_name)
-    counts[key] += change
-    if not counts[key]:
-        del counts[key]
+    if count := counts.get(key, 0) + change:
+        counts[key] = count
+    else:
+        counts.pop(key, None)
 
 
 class TrainerPool:
@@ -105,8 +106,8 @@ class TrainerPool:
         # Ordered sets: the shards whose attempt has closed, and the attempts that have left their slot or ended.
         self._closed_shards: dict[Shard, None] = {}
         self._released_attempts: dict[Attempt, None] = {}
-        # The trainers whose jobs have changed since the leader last answered their polls.
-        self.changed_trainer_ids: set[str] = set()
+        # By id, the node of each trainer whose jobs have changed since the leader last answered the polls.
+        self.changed_trainers: dict[str, str] = {}
         self._job_durations: deque[float] = deque(maxlen=DURATION_SAMPLE_COUNT)
         # None if `_job_durations` has changed since it was computed.
         self._median_job_seconds: float | None = 0
@@ -134,6 +135,13 @@ class TrainerPool:
                 trainer.resources = resources
                 _count_slot(self._resource_counts, trainer, change)
                 _count_slot(self._free_resource_counts, trainer, change * is_free)
+
+    def record_known_poll(self, request: PollJobs, now: float) -> bool:
+        """Like `record_poll`, but do nothing and return False if the trainer or its resources are new."""
+        if (trainer := self.trainers.get(request.trainer_id)) is None or trainer.resources != request.resources:
+            return False
+        trainer.contact_time = now
+        return True
 
     def list_timed_out_trainers(self, now: float) -> list[Trainer]:
         trainers = self._list_silent_trainers(now)
@@ -273,27 +281,28 @@ class TrainerPool:
         return loads
 
     def _update_free_slots(self, trainer: Trainer) -> None:
-        for slot_kind, free_trainers in self._free_trainers.items():
-            is_free = slot_kind not in trainer.slots and not trainer.is_suspended
-            if is_free == (trainer.id in free_trainers.get(trainer.node_name, ())):
-                continue
+        for slot_kind in SlotKind:
+            self._update_free_slot(trainer, slot_kind)
+
+    def _update_free_slot(self, trainer: Trainer, slot_kind: SlotKind) -> None:
+        name, free_trainers = trainer.node_name, self._free_trainers[slot_kind]
+        by_id, is_free = free_trainers.setdefault(name, {}), slot_kind not in trainer.slots and not trainer.is_suspended
+        if is_free != (trainer.id in by_id):
             if is_free:
-                free_trainers.setdefault(trainer.node_name, {})[trainer.id] = trainer
+                by_id[trainer.id] = trainer
             else:
-                del free_trainers[trainer.node_name][trainer.id]
-                if not free_trainers[trainer.node_name]:
-                    del free_trainers[trainer.node_name]
+                del by_id[trainer.id]
             change = 1 if is_free else -1
             self._free_slot_counts[slot_kind] += change
-            self._free_worker_slot_counts[slot_kind] += change * is_worker_name(trainer.node_name)
+            self._free_worker_slot_counts[slot_kind] += change * is_worker_name(name)
             if slot_kind is SlotKind.TRAINING:
                 _count_slot(self._free_resource_counts, trainer, change)
-        name = trainer.node_name
-        for slot_kind, loads in self._node_loads.items():
-            if free_count := len(self._free_trainers[slot_kind].get(name, ())):
-                loads[name] = len(self._node_trainers[name]) - free_count if slot_kind is SlotKind.REWRITE else 0
-            else:
-                loads.pop(name, None)
+        if by_id:
+            load = len(self._node_trainers[name]) - len(by_id) if slot_kind is SlotKind.REWRITE else 0
+            self._node_loads[slot_kind][name] = load
+        else:
+            del free_trainers[name]
+            self._node_loads[slot_kind].pop(name, None)
 
     # Locality
 
@@ -356,9 +365,10 @@ class TrainerPool:
     # Attempts
 
     def assign_job(self, shard: Shard, job: Job, trainer: Trainer, is_speculative: bool = False) -> None:
-        trainer.slots[JOB_SLOT_KINDS[job.kind]] = job
-        self.changed_trainer_ids.add(trainer.id)
-        self._update_free_slots(trainer)
+        slot_kind = JOB_SLOT_KINDS[job.kind]
+        trainer.slots[slot_kind] = job
+        self.changed_trainers[trainer.id] = trainer.node_name
+        self._update_free_slot(trainer, slot_kind)
         trainer.was_last_job_reserved &= job.kind == "rewrite"
         (self.speculative_shards if is_speculative else self.open_shards)[job.attempt_id] = shard
 
@@ -396,12 +406,12 @@ class TrainerPool:
         self._released_attempts[attempt] = None
         if (trainer := self.trainers.get(attempt.trainer_id)) is None:
             return
-        self.changed_trainer_ids.add(trainer.id)
+        self.changed_trainers[trainer.id] = trainer.node_name
         trainer.ending_jobs.pop(attempt.job.attempt_id, None)
         slot_kind = JOB_SLOT_KINDS[attempt.job.kind]
         if trainer.slots.get(slot_kind) is attempt.job:
             del trainer.slots[slot_kind]
-            self._update_free_slots(trainer)
+            self._update_free_slot(trainer, slot_kind)
 
     def release_attempt(self, shard: Shard, attempt: Attempt) -> None:
         """Release the shard's only attempt."""

@@ -8,7 +8,7 @@ again when it gets a slot.
 
 import itertools
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 
 from msgspec.structs import replace
 
@@ -65,10 +65,13 @@ class Dispatcher:
         # A rewrite that is ready goes before its shard's next train job, so its queue is first.
         self._queues = {slot_kind: self._create_queue(slot_kind) for slot_kind in (SlotKind.REWRITE, SlotKind.TRAINING)}
         self.class_queues = {job_class: self._queues[JOB_SLOT_KINDS[job_class.kind]] for job_class in JOB_CLASSES}
-        self._backlogs = {item: queue.flows[item].backlog for item, queue in self.class_queues.items()}
+        self._eligible_classes = {
+            is_promoted: [(item, item.get_ready_time, self.get_backlog(item)) for item in classes]
+            for is_promoted, classes in ELIGIBLE_CLASSES.items()
+        }
         self.started_job_counts = {job_class.name: 0 for job_class in JOB_CLASSES}
         self._unix_time = 0.0
-        self._reconcile_time = self._steady_fence_time = -math.inf
+        self._reconcile_time = -math.inf
         self._ingest_jobs_per_second: float = scheduler.INGEST_JOBS_PER_SECOND
         self._pipelines = JobPipelines(trainers)
         self._load = ErasureLoad(self.conditions, erasures, trainers)
@@ -87,6 +90,7 @@ class Dispatcher:
         )
         self._reconcile_time = -math.inf
         self._load.wave_shards.clear()
+        self._examined_shards: dict[Shard, None] = {}
         self._resource_waits = ResourceWaits(self._shards, self._trainers)
         self._transitions.changed_shards.update(dict.fromkeys(self._shards))
         for queue in self._queues.values():
@@ -135,6 +139,17 @@ class Dispatcher:
 
     def find_countdown_end(self) -> float:
         return self._fences.find_countdown_end()
+
+    def count_nonempty_shards(self) -> int:
+        return self._fences.count_nonempty_shards()
+
+    def get_backlog(self, job_class: JobClass) -> Mapping[Shard, scheduler.JobPriority]:
+        return self.class_queues[job_class].flows[job_class].backlog
+
+    def take_examined_shards(self) -> dict[Shard, None]:
+        """Return the shards that have left `changed_shards`, or were queued for an erasure, since the last call."""
+        shards, self._examined_shards = self._examined_shards, {}
+        return shards
 
     # Conditions
 
@@ -227,6 +242,8 @@ class Dispatcher:
 
     def _fence_erasures(self, admitted_erasures: list[Erasure], is_reconciliation_due: bool) -> None:
         conditions, fences = self.conditions, self._fences
+        if is_version_due := conditions.now >= conditions.steady_version_time:
+            conditions.steady_version_time = conditions.now + conditions.version_interval_seconds
         if not self._erasures.unenforced:
             return
         fences.fence_individual_erasures(admitted_erasures, includes_waiting=is_reconciliation_due)
@@ -235,8 +252,7 @@ class Dispatcher:
                 fences.fence_admitted_wave(admitted_erasures, self._estimate_remaining_seconds())
             if is_reconciliation_due:
                 fences.fence_waiting_wave(self._estimate_remaining_seconds())
-        elif conditions.now >= self._steady_fence_time + conditions.version_interval_seconds:
-            self._steady_fence_time = conditions.now
+        elif is_version_due:
             has_slot_queue = bool(self._trainers.trainers) and not self._trainers.count_free_slots("train")
             fences.fence_steady_erasures(has_slot_queue or conditions.are_retrains_held)
 
@@ -282,6 +298,7 @@ class Dispatcher:
         """Put `shard` in the queue of each class for which it is ready, and set a timer for each later one."""
         conditions, attempt = self.conditions, shard.attempt
         self._transitions.changed_shards.pop(shard, None)
+        self._examined_shards[shard] = None
         if shard.is_crashing:
             conditions.last_crash_time = max(conditions.last_crash_time, shard.backoffs["train"].last_failure_time)
             if attempt is None:
@@ -289,15 +306,16 @@ class Dispatcher:
         if conditions.is_wave_running or conditions.are_erasures_steady:
             self._deferred_shards[shard] = None
         running_kind = attempt.job.kind if attempt else None
-        for job_class in ELIGIBLE_CLASSES[shard.is_promoted]:
-            start_time = math.inf if job_class.kind == running_kind else job_class.compute_start_time(shard, conditions)
-            if start_time <= conditions.now:
-                self.class_queues[job_class].add_shard(shard, job_class)
-                continue
-            if shard in self._backlogs[job_class]:
-                self.class_queues[job_class].remove_shard(shard, job_class)
-            if start_time < math.inf:
+        for job_class, get_ready_time, backlog in self._eligible_classes[shard.is_promoted]:
+            if job_class.kind != running_kind and (start_time := get_ready_time(shard, conditions)) < math.inf:
+                if backoff := shard.backoffs.get(job_class.kind):
+                    start_time = max(start_time, backoff.retry_time)
+                if start_time <= conditions.now:
+                    self.class_queues[job_class].add_shard(shard, job_class)
+                    continue
                 self.timers.set_timer((shard.record.index, job_class.name), start_time)
+            if shard in backlog:
+                self.class_queues[job_class].remove_shard(shard, job_class)
 
     # Jobs
 

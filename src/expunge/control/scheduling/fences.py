@@ -126,7 +126,7 @@ class FencePolicy:
             return shard.attempt.job.kind == "train" if shard.attempt else not has_slot_queue
 
         _, wave_minimum = self._compute_minimum_voter_counts()
-        steady_minimum = max(wave_minimum, math.ceil(scheduler.STEADY_VOTING_SHARE * self._count_nonempty_shards()))
+        steady_minimum = max(wave_minimum, math.ceil(scheduler.STEADY_VOTING_SHARE * self.count_nonempty_shards()))
         is_any_late = not scheduler.is_swap_imminent(self._erasures.unacknowledged.get_oldest_seconds(self._now), 0)
         erasures = [
             erasure
@@ -197,8 +197,8 @@ class FencePolicy:
         return None
 
     def _compute_minimum_voter_counts(self) -> tuple[int, int]:
-        return scheduler.compute_minimum_voter_counts(self._config, self._count_nonempty_shards())
+        return scheduler.compute_minimum_voter_counts(self._config, self.count_nonempty_shards())
 
-    def _count_nonempty_shards(self) -> int:
+    def count_nonempty_shards(self) -> int:
         self._empty_shards = {shard for shard in self._empty_shards if shard.is_empty}
         return len(self._shards) - len(self._empty_shards)

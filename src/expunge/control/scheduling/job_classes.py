@@ -13,7 +13,7 @@ from functools import partial
 
 from expunge.catalog import get_ensemble_id
 from expunge.control import scheduler
-from expunge.control.ingest import MAX_SHARD_BATCHES, MAX_UNCOMPACTED_BATCHES
+from expunge.control.ingest import MAX_UNCOMPACTED_BATCHES
 from expunge.control.state.entities import Shard
 from expunge.protocol import JobKind
 
@@ -42,6 +42,8 @@ class ClusterConditions:
     waiting_retrain_count: int = 0
     node_count: int = 0
     version_interval_seconds: float = scheduler.MIN_VERSION_INTERVAL_SECONDS
+    # The next fences of steady erasures are committed at this time, together with the next group of models.
+    steady_version_time: float = -math.inf
     # The rate limit makes the time between a shard's ingest jobs this many times the interval of its schedule.
     ingest_delay_factor: float = 1
     # Rewrite jobs of a wave wait for a slot.
@@ -107,9 +109,9 @@ def _get_rewrite_time(shard: Shard, conditions: ClusterConditions) -> float:
 
 def _get_compaction_time(shard: Shard, conditions: ClusterConditions) -> float:
     """Return when the shard's batches need a rewrite job."""
-    if not shard.batches:
+    if (batch := shard.first_batch) is None:
         return math.inf
-    if (batch := shard.batches[0]).is_excess or len(shard.batches) >= MAX_SHARD_BATCHES:
+    if batch.is_excess or shard.has_many_batches:
         return -math.inf
     if not batch.delays_purge:
         return math.inf
@@ -218,7 +220,8 @@ def _get_unpromoted_training_time(shard: Shard, conditions: ClusterConditions) -
 
 
 def holds_excess_batches(shard: Shard, conditions: ClusterConditions) -> bool:
-    return conditions.batch_count >= MAX_UNCOMPACTED_BATCHES and bool(shard.batches) and shard.batches[0].is_excess
+    batch = shard.first_batch
+    return conditions.batch_count >= MAX_UNCOMPACTED_BATCHES and batch is not None and batch.is_excess
 
 
 def _get_promotion_time(shard: Shard, conditions: ClusterConditions) -> float:

@@ -72,7 +72,8 @@ class ModelPublisher:
         self._conditions = conditions
         self._predictors = predictors
         self._transitions = transitions
-        self._load_seconds = 0.0
+        # How long the predictors took to load the last group, and whether that is the current one.
+        self._load_seconds, self._is_group_loaded = 0.0, False
         # The number and the time of the last group's announcement.
         self._group_number = 0
         self._announcement_time = -math.inf
@@ -152,13 +153,18 @@ class ModelPublisher:
                 attempt.prefetch_number <= loaded_number or now >= attempt.finish_time + MAX_INDIVIDUAL_PREFETCH_SECONDS
             )
         }
-        if is_group_due:
+        if is_group_due and not self._is_group_loaded and self._has_announced_group():
+            self._load_seconds, self._is_group_loaded = now - self._announcement_time, True
+        if is_group_due and self._may_change_group(now):
             due_attempts |= {
                 key: shard for key, shard in announced.items() if key.prefetch_number == self._group_number
             }
-        if any(attempt.prefetch_number == self._group_number for attempt in due_attempts):
-            self._load_seconds = now - self._announcement_time
         self._publish_models(due_attempts.items(), now, unix_time)
+
+    def _may_change_group(self, now: float) -> bool:
+        """Under steady erasures, groups share the versions of the fences, and so their messages to every node."""
+        conditions = self._conditions
+        return now >= conditions.steady_version_time or conditions.is_wave_running or not conditions.are_erasures_steady
 
     def _publish_models(self, attempts: Iterable[tuple[Attempt, Shard]], now: float, unix_time: float) -> None:
         for attempt, shard in attempts:
@@ -174,20 +180,23 @@ class ModelPublisher:
             for attempt, shard in self._list_individual_attempts()
             if attempt in finished and _serves_erasure(shard, attempt)
         ]
-        if not attempts and finished and self._is_group_due(now):
+        if not attempts and finished and self._may_change_group(now) and self._is_group_due(now):
             attempts = list(finished)
-            self._group_number, self._announcement_time = self.prefetch_number + 1, now
+            self._group_number, self._announcement_time, self._is_group_loaded = self.prefetch_number + 1, now, False
         if attempts:
             self.prefetch_number += 1
         for attempt in attempts:
             self._attempts.record_announcement(attempt, self.prefetch_number)
         return bool(attempts)
 
+    def _has_announced_group(self) -> bool:
+        return any(attempt.prefetch_number == self._group_number for attempt in self._attempts.announced)
+
     def _is_group_due(self, now: float) -> bool:
         """The last group of a wave waits for its last job, and not for the interval."""
-        if any(attempt.prefetch_number == self._group_number for attempt in self._attempts.announced):
+        if self._has_announced_group():
             return False
-        finished, elapsed_seconds = self._attempts.finished, now - self._announcement_time
+        elapsed_seconds = now - self._announcement_time
         interval_seconds = max(
             min(INTERVAL_TO_LOAD_TIME_RATIO * self._load_seconds, MAX_ANNOUNCEMENT_INTERVAL_SECONDS),
             self._conditions.version_interval_seconds,
@@ -198,17 +207,10 @@ class ModelPublisher:
             return is_complete or elapsed_seconds >= 2 * interval_seconds - self._conditions.version_interval_seconds
         if elapsed_seconds < interval_seconds:
             return False
-        return elapsed_seconds >= self._compute_ingest_interval_seconds() or not all(
-            shard.is_voting and not shard.untrained and not shard.is_model_lost for shard in finished.values()
-        )
+        return bool(self._attempts.urgent) or elapsed_seconds >= self._compute_ingest_interval_seconds()
 
     def _has_finished_retrain(self) -> bool:
-        """It visits the smaller of two sets, so an ingest job is not visited for each iteration of a long retrain."""
-        finished, shards = self._attempts.finished, self._erasures.untrained_shards
-        candidates = finished.values() if len(finished) < len(shards) else shards.values()
-        return any(
-            item.attempt in finished and item.attempt and _serves_erasure(item, item.attempt) for item in candidates
-        )
+        return any(_serves_erasure(shard, attempt) for attempt, shard in self._attempts.urgent.items())
 
     def _compute_ingest_interval_seconds(self) -> float:
         """The limit grows with the time between a shard's ingest jobs, and with the nodes that pay for a version."""

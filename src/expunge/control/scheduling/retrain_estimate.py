@@ -65,9 +65,13 @@ def compute_desired_slot_count(work: RecoveryWork, deadline_seconds: float) -> i
         return 0
     # No number of slots is faster than the longest job.
     max_seconds = max(get_max_retrain_seconds(deadline_seconds) - work.elapsed_seconds, *job_seconds)
+    min_count = max(1, len(work.running_seconds))
+    # If a job takes the first free slot, it starts before the mean load of the slots.
+    if sum(job_seconds) / min_count + max(job_seconds) <= max_seconds:
+        return min_count
     return bisect.bisect_left(
         range(len(job_seconds)),
         True,
-        lo=max(1, len(work.running_seconds)),
+        lo=min_count,
         key=lambda slot_count: (estimate_recovery_seconds(work, slot_count) or 0) <= max_seconds,
     )

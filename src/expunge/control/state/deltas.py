@@ -6,6 +6,7 @@ would fill the leader's link.
 
 import hashlib
 import itertools
+import operator
 from collections.abc import Callable, Mapping, Sequence
 from typing import Generic, TypeVar
 
@@ -14,7 +15,7 @@ from msgspec.structs import replace
 
 from expunge.config import NodeConfig
 from expunge.errors import InvariantError
-from expunge.formats import VoterPage
+from expunge.formats import ObjectReference, VoterPage
 from expunge.protocol import PageDelta, SweepDelta, SweepView, VersionUpdate
 
 Value = TypeVar("Value")
@@ -23,6 +24,7 @@ Pages = Mapping[int, VoterPage]
 
 MAX_BASE_COUNT = 32
 _EMPTY_PAGE = VoterPage({})
+_get_shard_index = operator.attrgetter("shard_index")
 
 
 class DeltaLog(Generic[Value, Delta]):
@@ -56,15 +58,16 @@ def compute_nodes_digest(nodes: Sequence[NodeConfig]) -> bytes:
 
 
 def create_view_delta(base: SweepView, view: SweepView) -> SweepView:
-    # Most shards keep their position, and comparing them is several times faster than hashing them.
-    pairs = [pair for pair in itertools.zip_longest(base.shards, view.shards) if pair[0] != pair[1]]
-    changed_shards = {old for old, _ in pairs} ^ {new for _, new in pairs}
-    changed_indexes = frozenset(shard.shard_index for shard in changed_shards if shard)
+    # Most shards keep their position and their object, so no bytecode runs for them.
+    is_changed = [*map(operator.ne, base.shards, view.shards), *[True] * abs(len(base.shards) - len(view.shards))]
+    changed_shards = set(itertools.compress(base.shards, is_changed)) ^ set(itertools.compress(view.shards, is_changed))
+    changed_indexes = frozenset(map(_get_shard_index, changed_shards))
+    is_listed = map(changed_indexes.__contains__, map(_get_shard_index, view.shards))
     old_batches = frozenset(base.batches)
     return replace(
         view,
-        shards=[shard for shard in view.shards if shard.shard_index in changed_indexes] if changed_indexes else [],
-        batches=[batch for batch in view.batches if batch not in old_batches],
+        shards=list(itertools.compress(view.shards, is_listed)) if changed_indexes else [],
+        batches=list(itertools.filterfalse(old_batches.__contains__, view.batches)),
         nodes=[] if view.nodes is base.nodes else view.nodes,
         delta=SweepDelta(base.round, changed_indexes, old_batches.difference(view.batches)),
     )
@@ -81,11 +84,17 @@ def apply_view_delta(base: SweepView, view: SweepView) -> SweepView:
     return replace(view, shards=unchanged + view.shards, batches=batches, nodes=view.nodes or base.nodes, delta=None)
 
 
+def find_changed_voters(base: VoterPage, page: VoterPage) -> dict[int, ObjectReference]:
+    """Return the voters of `page` that `base` lacks."""
+    is_changed = map(operator.ne, page.voters.values(), map(base.voters.get, page.voters))
+    return dict(itertools.compress(page.voters.items(), is_changed))
+
+
 def create_page_deltas(base: Pages, pages: Pages) -> dict[int, PageDelta]:
     deltas = {}
     for page_index, page in pages.items():
         if page is not (old_page := base.get(page_index, _EMPTY_PAGE)):
-            voters = {index: model for index, model in page.voters.items() if model != old_page.voters.get(index)}
+            voters = find_changed_voters(old_page, page)
             checksums = {index: page.checksums[index] for index in voters if index in page.checksums}
             deltas[page_index] = PageDelta(
                 VoterPage(voters, checksums), frozenset(old_page.voters.keys() - page.voters)

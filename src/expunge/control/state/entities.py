@@ -12,6 +12,7 @@ from dataclasses import dataclass, field
 import msgspec
 import numpy as np
 from msgspec import Struct
+from numpy.typing import NDArray
 
 from expunge.format_versions import CONTROL_STATE_FORMAT
 from expunge.formats import (
@@ -154,9 +155,8 @@ class Erasure(Struct, eq=False):
 class UncompactedBatch:
     record: BatchRecord
     commit_time: float
-    # The shards that had records in it at its commit, and the number of those that have not compacted it.
-    shards: list["Shard"] = field(default_factory=list)
-    uncompacted_count: int = 0
+    # An ordered set of the shards whose `first_batch` it is.
+    first_shards: dict["Shard", None] = field(default_factory=dict)
     # A rewrite job must compact it: ingest would soon be refused, or it may hold records of an erasure that is clean.
     is_excess: bool = False
     delays_purge: bool = False
@@ -214,7 +214,9 @@ class Shard:
     unenforced: deque[Erasure] = field(default_factory=deque)
     untrained: deque[Erasure] = field(default_factory=deque)
     unclean: deque[Erasure] = field(default_factory=deque)
-    batches: deque[UncompactedBatch] = field(default_factory=deque)
+    # The oldest batch that it has yet to compact, and whether it has MAX_SHARD_BATCHES (`batch_matrix.py`).
+    first_batch: UncompactedBatch | None = None
+    has_many_batches: bool = False
     attempt: Attempt | None = None
     # Repeats a late `attempt` on another node. The first of the two to report progress closes the other.
     speculative_attempt: Attempt | None = None
@@ -274,7 +276,7 @@ class Shard:
 
     @property
     def is_empty(self) -> bool:
-        return self.record.record_count == 0 and not self.batches
+        return self.record.record_count == 0 and self.first_batch is None
 
     @property
     def has_individual_erasure(self) -> bool:
@@ -307,7 +309,7 @@ class Shard:
     def get_untrained_batch_number(self) -> int | None:
         if self.record.untrained_batch_number is not None:
             return self.record.untrained_batch_number
-        return self.batches[0].record.batch.number if self.batches else None
+        return self.first_batch.record.batch.number if self.first_batch else None
 
 
 def get_shard_key(shard_index: int) -> str:
@@ -345,7 +347,11 @@ def decode_shard_indexes(data: bytes) -> list[int]:
     """Return the distinct little-endian uint16 values of `data` in ascending order."""
     if len(data) < _MIN_VECTORIZED_BYTES:
         return sorted(set(array("H", data)))
-    return list(np.flatnonzero(np.bincount(np.frombuffer(data, "<u2"))).tolist())
+    return list(decode_index_array(data).tolist())
+
+
+def decode_index_array(data: bytes) -> NDArray[np.intp]:
+    return np.bincount(np.frombuffer(data, "<u2")).nonzero()[0]
 
 
 def encode_shard_indexes(indexes: list[int]) -> bytes:

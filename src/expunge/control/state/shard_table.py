@@ -4,7 +4,7 @@ import math
 from collections import Counter
 from collections.abc import Collection, Iterable, Iterator
 
-from expunge.catalog import DEFAULT_ENSEMBLE_ID, Catalog, Routes
+from expunge.catalog import DEFAULT_ENSEMBLE_ID, Catalog, Routes, is_plug_in
 from expunge.control.state.entities import Shard, ShardRecord, decode_shard_indexes
 
 CATALOG_KEY = "catalog"
@@ -40,6 +40,7 @@ class ShardTable(Collection[Shard]):
         """Add the empty shards of new ensembles, and remove the shards of deleted ones."""
         self.catalog = catalog
         self.ensembles = {ensemble.id: ensemble for ensemble in catalog.ensembles}
+        self.plug_in_ensembles = [ensemble for ensemble in catalog.ensembles if is_plug_in(ensemble.specification)]
         self.by_ensemble: dict[int, list[Shard]] = {}
         for ensemble in catalog.ensembles:
             shards = [self._shards.get(index) or Shard(ShardRecord(index)) for index in ensemble.shard_indexes]
@@ -50,11 +51,10 @@ class ShardTable(Collection[Shard]):
         self._shards = {shard.record.index: shard for shards in self.by_ensemble.values() for shard in shards}
         self.promoted = self.by_ensemble[catalog.promoted_id]
 
-    def select_shards(self, default_indexes: bytes, routes: Routes, erasure_sequence: int = 0) -> list[Shard]:
-        """Return the shards that a batch or an erasure names, in the ensembles that still exist.
+    def select_shards(self, default_indexes: bytes, routes: Routes, erasure_sequence: int) -> list[Shard]:
+        """Return the shards that an erasure names, in the ensembles that still exist.
 
-        An erasure passes its `erasure_sequence`. If it has no route for an ensemble that may hold its records, it
-        covers all shards of that ensemble.
+        If it has no route for an ensemble that may hold its records, it covers all shards of that ensemble.
         """
         selected: list[Shard] = []
         for ensemble in self.catalog.ensembles:

@@ -7,10 +7,11 @@ from expunge.catalog import EnsembleDefinition, is_plug_in
 from expunge.control.machine import ControlMachine
 from expunge.control.status.build_progress import estimate_build_progress
 from expunge.control.status.health import create_problem, format_index_ranges
+from expunge.control.status.shard_rows import ShardRows
 
 
-def create_ensemble_status(machine: ControlMachine, ensemble: EnsembleDefinition) -> EnsembleStatus:
-    shards = machine.shards.by_ensemble[ensemble.id]
+def create_ensemble_status(machine: ControlMachine, ensemble: EnsembleDefinition, rows: ShardRows) -> EnsembleStatus:
+    shards = rows.shards
     is_loading = bool(machine.ensembles.list_loading_nodes(ensemble)) or _awaits_first_predictor(machine)
     model_error = _find_model_error(machine, ensemble)
     return EnsembleStatus(
@@ -26,11 +27,11 @@ def create_ensemble_status(machine: ControlMachine, ensemble: EnsembleDefinition
             else "ready"
         ),
         build_progress=1 if ensemble.is_ready else estimate_build_progress(machine, ensemble),
-        voting_shards=sum(shard.is_voting for shard in shards) if ensemble.is_ready else 0,
+        voting_shards=rows.sum_column("is_voting") if ensemble.is_ready else 0,
         total_shards=len(shards),
-        record_count=sum(shard.record.record_count for shard in shards),
+        record_count=rows.sum_column("record_count"),
         specification=ensemble.specification,
-        error=next((shard.error for shard in shards if shard.error is not None), model_error),
+        error=next((shard.error for shard in rows.select_shards("has_error")), model_error),
         has_pending_checks=is_plug_in(ensemble.specification) and ensemble.check_error is None,
         thresholds=ensemble.get_thresholds(machine.config.serving.threshold),
     )

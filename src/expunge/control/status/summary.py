@@ -11,29 +11,28 @@ from expunge.api import (
     NodeStatus,
     Problem,
     QuorumStatus,
-    ShardStatus,
     WaveProgress,
     WorkerStatus,
     convert_time,
 )
-from expunge.catalog import EnsembleDefinition, get_local_index
+from expunge.catalog import EnsembleDefinition
 from expunge.control.erasure.wave import WaveCounters
 from expunge.control.machine import ControlMachine
 from expunge.control.nodes.membership import MemberRecord
 from expunge.control.nodes.slow_nodes import list_slow_disks
 from expunge.control.nodes.upgrades import SupportedVersions
 from expunge.control.replicas import REPLICA_COUNT
-from expunge.control.scheduler import get_job_priority, get_max_retrain_seconds, get_train_attempt
+from expunge.control.scheduler import get_max_retrain_seconds
 from expunge.control.scheduling.retrain_estimate import (
     RecoveryWork,
     compute_desired_slot_count,
     estimate_recovery_seconds,
     estimate_recovery_work,
 )
-from expunge.control.state.entities import Shard
 from expunge.control.state.recovery_report import describe_findings
 from expunge.control.status.ensemble_status import create_ensemble_status, list_ensemble_problems
 from expunge.control.status.health import CONTACT_TIMEOUT_SECONDS, add_verdict, create_problem
+from expunge.control.status.shard_rows import NO_BATCH_NUMBER, PromotedRows, ShardRows
 from expunge.protocol import PollSweep, is_worker_name
 
 # Programs that predate `problems` find these in `warnings`.
@@ -57,11 +56,17 @@ def create_status(
     quorum: QuorumStatus | None = None,
     ensemble_name: str | None = None,
     driver_problems: Iterable[Problem] = (),
+    promoted_rows: PromotedRows | None = None,
 ) -> ClusterStatus:
     """The shards are those of `ensemble_name`, or of the promoted ensemble. The health is always the cluster's."""
     erasures, catalog = machine.erasures, machine.shards.catalog
     ensemble = catalog.get_ensemble(ensemble_name)
-    work = _estimate_ensemble_work(machine, catalog.promoted_id)
+    promoted = (promoted_rows or PromotedRows(machine)).get_current_rows()
+    rows = {
+        key: promoted if key == catalog.promoted_id else ShardRows(machine, shards)
+        for key, shards in machine.shards.by_ensemble.items()
+    }
+    work = _estimate_ensemble_work(machine, catalog.promoted_id, promoted)
     status = ClusterStatus(
         version=machine.versions.header.version,
         leader_node=leader_node,
@@ -75,45 +80,48 @@ def create_status(
         oldest_unpurged_seconds=erasures.unpurged.get_oldest_seconds(machine.now),
         purge_blocking_nodes=machine.purge.list_blocking_nodes(),
         median_commit_seconds=median_commit_seconds,
-        warnings=_list_warnings(machine),
+        warnings=_list_warnings(machine, promoted),
         nodes=_list_nodes(machine),
         predictions_per_second=machine.predictors.get_prediction_rate(),
         unreachable_services=tuple(unreachable_services),
         quorum=quorum,
         leader_uptime_seconds=machine.now - machine.start_time,
         wave=_create_wave_progress(erasures.wave),
-        estimated_recovery_seconds=_estimate_wave_seconds(machine),
+        estimated_recovery_seconds=_estimate_wave_seconds(machine, work, rows),
         workers=_list_workers(machine),
         desired_trainer_slots=compute_desired_slot_count(work, machine.config.erasure.deadline_seconds),
         busy_trainer_slots=machine.trainers.count_busy_slots(),
-        ensembles=[create_ensemble_status(machine, item) for item in catalog.ensembles],
+        ensembles=[create_ensemble_status(machine, item, rows[item.id]) for item in catalog.ensembles],
         retention=machine.retention.create_status(machine.unix_time),
         cluster_version=catalog.cluster_version,
-        **_get_ensemble_fields(machine, catalog.get_ensemble(None)),
+        **_get_ensemble_fields(machine, catalog.get_ensemble(None), promoted),
     )
     leader_problems = [*_list_leader_problems(machine), *driver_problems]
     status = add_verdict(status, leader_problems, machine.membership.count_removed_nodes())
     status.warnings.extend(problem.message for problem in status.problems if problem.code in WARNING_PROBLEM_CODES)
-    return status if ensemble.id == catalog.promoted_id else replace(status, **_get_ensemble_fields(machine, ensemble))
+    if ensemble.id == catalog.promoted_id:
+        return status
+    return replace(status, **_get_ensemble_fields(machine, ensemble, rows[ensemble.id]))
 
 
-def _get_ensemble_fields(machine: ControlMachine, ensemble: EnsembleDefinition) -> dict[str, Any]:
+def _get_ensemble_fields(machine: ControlMachine, ensemble: EnsembleDefinition, rows: ShardRows) -> dict[str, Any]:
     """Return the fields of ClusterStatus that describe one ensemble."""
-    shards, queue_positions = machine.shards.by_ensemble[ensemble.id], _compute_queue_positions(machine)
-    batch_numbers = [number for shard in shards if (number := shard.get_untrained_batch_number()) is not None]
+    batch_number = int(rows.columns["untrained_batch_number"].min())
     has_all_records = ensemble.is_ready and not machine.shards.pending_copy_counts[ensemble.id]
-    has_pending_jobs = bool(batch_numbers) or any(shard.needs_model or shard.untrained for shard in shards)
-    has_pending_jobs |= machine.retention.count_pending_shards(shards, machine.unix_time) > 0
-    trained_batch_number = min(batch_numbers, default=machine.header.last_batch_number + 1) - 1
+    has_pending_jobs = (
+        batch_number != NO_BATCH_NUMBER
+        or rows.sum_column("needs_job") > 0
+        or machine.retention.count_pending_shards(rows.shards, machine.unix_time) > 0
+    )
     return {
         "ensemble": ensemble.name,
         "is_settled": has_all_records and not has_pending_jobs and not machine.erasures.unretrained,
-        "voting_shards": sum(shard.is_voting for shard in shards) if ensemble.is_ready else 0,
-        "total_shards": len(shards),
-        "record_count": sum(shard.record.record_count for shard in shards),
-        "undated_count": sum(shard.record.undated_count for shard in shards),
-        "trained_batch_number": trained_batch_number if ensemble.is_ready else 0,
-        "shards": [_create_shard_status(shard, queue_positions.get(shard), machine.now) for shard in shards],
+        "voting_shards": rows.sum_column("is_voting") if ensemble.is_ready else 0,
+        "total_shards": len(rows.shards),
+        "record_count": rows.sum_column("record_count"),
+        "undated_count": rows.sum_column("undated_count"),
+        "trained_batch_number": min(batch_number - 1, machine.header.last_batch_number) if ensemble.is_ready else 0,
+        "shards": rows.rows.copy(),
     }
 
 
@@ -262,17 +270,20 @@ def _list_leader_problems(machine: ControlMachine) -> Iterator[Problem]:
         )
 
 
-def _estimate_ensemble_work(machine: ControlMachine, ensemble_id: int) -> RecoveryWork:
+def _estimate_ensemble_work(machine: ControlMachine, ensemble_id: int, rows: ShardRows) -> RecoveryWork:
     ratio = machine.erasures.wave.get_job_duration_ratio(ensemble_id)
-    return estimate_recovery_work(machine.shards.by_ensemble[ensemble_id], ratio, machine.now)
+    return estimate_recovery_work(rows.select_shards("needs_job"), ratio, machine.now)
 
 
-def _estimate_wave_seconds(machine: ControlMachine) -> float | None:
+def _estimate_wave_seconds(
+    machine: ControlMachine, promoted_work: RecoveryWork, rows: dict[int, ShardRows]
+) -> float | None:
     """An erasure is retrained once every built ensemble is, and the promoted one has the slots first."""
-    catalog, work = machine.shards.catalog, RecoveryWork([], [])
-    for ensemble in sorted(catalog.ensembles, key=lambda item: item.id != catalog.promoted_id):
-        if ensemble.is_ready:
-            ensemble_work = _estimate_ensemble_work(machine, ensemble.id)
+    catalog = machine.shards.catalog
+    work = RecoveryWork(promoted_work.running_seconds.copy(), promoted_work.queued_seconds.copy())
+    for ensemble in catalog.ensembles:
+        if ensemble.is_ready and ensemble.id != catalog.promoted_id:
+            ensemble_work = _estimate_ensemble_work(machine, ensemble.id, rows[ensemble.id])
             work.running_seconds.extend(ensemble_work.running_seconds)
             work.queued_seconds.extend(ensemble_work.queued_seconds)
     return estimate_recovery_seconds(work, len(machine.trainers.trainers))
@@ -282,43 +293,6 @@ def _create_wave_progress(wave: WaveCounters) -> WaveProgress | None:
     if not wave.unretrained_erasure_count:
         return None
     return WaveProgress(wave.id_count, wave.acknowledged_id_count, round(wave.retrained_id_count))
-
-
-def _compute_queue_positions(machine: ControlMachine) -> dict[Shard, int]:
-    shards = [shard for shard in machine.erasures.untrained_shards.values() if not get_train_attempt(shard)]
-    return {shard: position for position, shard in enumerate(sorted(shards, key=get_job_priority), 1)}
-
-
-def _get_drop_reason(shard: Shard) -> str | None:
-    if shard.is_voting or shard.is_empty:
-        return None
-    if shard.record.has_failed_audit:
-        return "failed_audit"
-    if shard.record.training_count == 0:
-        return "first_training"
-    return "erasure" if shard.record.required_sequence > shard.record.trained_sequence else "no_model"
-
-
-def _create_shard_status(shard: Shard, queue_position: int | None, now: float) -> ShardStatus:
-    record = shard.record
-    return ShardStatus(
-        index=get_local_index(record.index),
-        state="voting" if shard.is_voting else "empty" if shard.is_empty else "dropped",
-        model_digest=record.model.weights_digest.hex() if record.model else None,
-        record_count=record.record_count,
-        erasure_sequence=record.trained_sequence,
-        job=shard.attempt.job.kind if shard.attempt else None,
-        queued_erasures=len(shard.unenforced),
-        slice_count=record.slice_count,
-        training_count=record.training_count,
-        last_trained_slice_count=record.last_trained_slice_count,
-        has_failed_audit=record.has_failed_audit,
-        error=shard.error,
-        last_audit_at=convert_time(record.last_audit_at),
-        drop_reason=_get_drop_reason(shard),
-        queue_position=queue_position,
-        job_seconds=round(now - shard.attempt.start_time, 1) if shard.attempt else None,
-    )
 
 
 def _count_processes(machine: ControlMachine) -> tuple[Counter[str], Counter[str]]:
@@ -394,7 +368,7 @@ def _list_nodes(machine: ControlMachine) -> list[NodeStatus]:
     return nodes
 
 
-def _list_warnings(machine: ControlMachine) -> list[str]:
+def _list_warnings(machine: ControlMachine, promoted: ShardRows) -> list[str]:
     config, warnings = machine.config, []
     if config.cluster.metadata == "sqlite":
         warnings.append("The metadata store is SQLite, which does not survive the loss of its machine.")
@@ -402,7 +376,7 @@ def _list_warnings(machine: ControlMachine) -> list[str]:
         warnings.append(
             f"The cluster has {len(machine.membership.members)} node(s); it needs 3 to survive the loss of one."
         )
-    retrain_seconds = max(shard.full_training_seconds for shard in machine.shards.promoted)
+    retrain_seconds = float(promoted.columns["full_training_seconds"].max())
     max_retrain_seconds = get_max_retrain_seconds(config.erasure.deadline_seconds)
     if retrain_seconds > max_retrain_seconds:
         warnings.append(

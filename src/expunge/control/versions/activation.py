@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from expunge.catalog import DEFAULT_ENSEMBLE_ID, get_ensemble_id
 from expunge.control.quorum.lease import NO_VERSION
-from expunge.control.state.deltas import DeltaLog, Pages, create_page_deltas
+from expunge.control.state.deltas import DeltaLog, Pages, create_page_deltas, find_changed_voters
 from expunge.control.versions.predictors import PREDICTOR_TIMEOUT_SECONDS, PredictorRegistry, holds_version
 from expunge.formats import ObjectReference, VersionHeader, Voter, parse_shard_group
 from expunge.protocol import PlacedNode, PollVersion, VersionUpdate
@@ -141,12 +141,11 @@ class VersionActivator:
     def list_retained_models(self) -> list[tuple[int, ObjectReference]]:
         """Return, with their shards, the models that a predictor may still load, less the committed ones."""
         models = {
-            (shard_index, reference): None
+            voter: None
             for snapshot in (self._active, *self._open_offers)
             for page_index, page in snapshot.pages.items()
             if page is not (committed_page := self._committed.pages[page_index])
-            for shard_index, reference in page.voters.items()
-            if reference != committed_page.voters.get(shard_index)
+            for voter in find_changed_voters(committed_page, page).items()
         }
         return list(models)
 

@@ -8,6 +8,7 @@ import math
 from collections import Counter
 from collections.abc import Hashable, Iterable
 from dataclasses import dataclass, field
+from operator import attrgetter
 from typing import Any
 
 from expunge.protocol import PollVersion, is_worker_name
@@ -18,6 +19,7 @@ PREDICTOR_TIMEOUT_SECONDS = 2
 NEXT_POLL_TIMEOUT_SECONDS = 0.25
 # A model counts as lost once a predictor has refused requests for this long because it cannot read models.
 MAX_UNREADABLE_SECONDS = 10
+_get_counted_fields = attrgetter("has_lease", "applied_version", "loaded_versions", "loaded_prefetch_number", "url")
 
 
 @dataclass(slots=True)
@@ -71,7 +73,7 @@ class PredictorRegistry:
             is_stopped = request.stop_reason or not request.has_lease
             is_blocked = is_stopped and request.unreadable_keys
             predictor.unreadable_since = min(predictor.unreadable_since, now) if is_blocked else math.inf
-            if not is_stopped:
+            if predictor.reported_groups and not is_stopped:
                 predictor.reported_groups.clear()
         if predictor.poll.unreadable_keys:
             self._with_unreadable_keys[predictor_id] = predictor
@@ -165,7 +167,3 @@ class PredictorRegistry:
 
     def get_prediction_rate(self) -> float:
         return round(math.fsum(item.poll.predictions_per_second for item in self._predictors.values()), 1)
-
-
-def _get_counted_fields(poll: PollVersion) -> tuple[object, ...]:
-    return poll.has_lease, poll.applied_version, poll.loaded_versions, poll.loaded_prefetch_number, poll.url

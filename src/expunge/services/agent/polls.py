@@ -1,6 +1,7 @@
 """Carries the polls of a node's trainers, or of its predictors, to the leader in one batch (`poll_batches.py`)."""
 
 import asyncio
+import math
 import secrets
 from collections.abc import Callable
 from typing import Any, NamedTuple
@@ -16,10 +17,10 @@ from expunge.services.pacing import MIN_DELAY_SECONDS, Pacer
 
 # Its sender has given up a poll by this time.
 POLL_TIMEOUT_SECONDS = 10
-# The processes of a node react to one event at slightly different times, so a batch first waits for the others. The
-# time grows with the nodes, since only the leader of many has to save messages (journal/decisions/node-agent.md).
-GATHER_SECONDS_PER_NODE = 20e-6
-MAX_GATHER_SECONDS = 0.005
+# The processes of a node react to one event at slightly different times, so a batch waits until all have polled. The
+# limit grows with the nodes, since only the leader of many has to save messages (journal/decisions/node-agent.md).
+GATHER_SECONDS_PER_NODE = 100e-6
+MAX_GATHER_SECONDS = 0.01
 # With MAX_DEFERRED_INTERVALS, it is below `NEXT_POLL_TIMEOUT_SECONDS`.
 MAX_INTERVAL_SECONDS = 0.1
 # A poll that its predictor will soon replace waits for that, for this many intervals at most.
@@ -31,6 +32,7 @@ BURST_COUNT = 6
 class _HeldPoll(NamedTuple):
     request: Any
     arrival_time: float
+    expects_successor: bool
 
 
 class _SupersededError(Exception):
@@ -38,10 +40,11 @@ class _SupersededError(Exception):
 
 
 def _expects_successor(poll: PollVersion) -> bool:
-    """Return whether the predictor is loading or applying a version, and needs no reply before it has finished."""
+    """Return whether the predictor is loading or applying models, and needs no reply before it has finished."""
     awaits_activation = any(version > poll.known_active_version for version in poll.loaded_versions)
     is_healthy = poll.has_lease and not poll.unreadable_keys
-    return is_healthy and poll.known_version > poll.applied_version and not awaits_activation
+    is_busy = poll.known_version > poll.applied_version or poll.known_prefetch_number > poll.loaded_prefetch_number
+    return is_healthy and is_busy and not awaits_activation
 
 
 class PollBatcher:
@@ -64,20 +67,26 @@ class PollBatcher:
         self._polls: dict[asyncio.Future[msgspec.Raw], _HeldPoll] = {}
         self._batch_number = 0
         self._is_batch_scheduled = False
-        self._deferral: asyncio.TimerHandle | None = None
+        # The polls of the last batch, whose senders are expected to poll again.
+        self._expected_count = 0
+        self._gather_timer: asyncio.TimerHandle | None = None
+        self._gather_end_time = math.inf
         self.node_count = 0
 
     def count_polls(self) -> int:
         return len(self._polls)
 
-    def hold_poll(self, request: Any, may_defer: bool = False) -> asyncio.Future[msgspec.Raw]:
+    def hold_poll(self, request: Any, expects_successor: bool = False) -> asyncio.Future[msgspec.Raw]:
         reply: asyncio.Future[msgspec.Raw] = self._loop.create_future()
-        self._polls[reply] = _HeldPoll(request, self._loop.time())
-        defer_seconds = MAX_DEFERRED_INTERVALS * self._get_interval_seconds()
-        if not may_defer or defer_seconds < MAX_GATHER_SECONDS:
+        self._polls[reply] = _HeldPoll(request, self._loop.time(), expects_successor)
+        if len(self._polls) >= self._expected_count and not any(
+            poll.expects_successor for poll in self._polls.values()
+        ):
             self._schedule_batch()
-        elif self._deferral is None:
-            self._deferral = self._loop.call_later(defer_seconds, self._schedule_batch)
+        elif expects_successor:
+            self._gather_polls(MAX_DEFERRED_INTERVALS * self._get_interval_seconds())
+        else:
+            self._gather_polls(self._get_gather_seconds())
         return reply
 
     def hold_version_poll(self, request: PollVersion) -> asyncio.Future[msgspec.Raw]:
@@ -99,22 +108,33 @@ class PollBatcher:
     def _get_interval_seconds(self) -> float:
         return min(self.node_count / self._max_cluster_rate, MAX_INTERVAL_SECONDS)
 
-    def _schedule_batch(self, min_delay_seconds: float = 0) -> None:
-        if self._is_batch_scheduled:
-            return
-        self._is_batch_scheduled = True
-        delay_seconds = max(
-            min_delay_seconds,
-            min(self.node_count * GATHER_SECONDS_PER_NODE, MAX_GATHER_SECONDS),
-            self._pacer.reserve_start(self._get_interval_seconds(), self._loop.time()),
-        )
-        self._tasks.create_task(self._send_batch(delay_seconds if delay_seconds >= MIN_DELAY_SECONDS else 0))
+    def _get_gather_seconds(self) -> float:
+        return min(self.node_count * GATHER_SECONDS_PER_NODE, MAX_GATHER_SECONDS)
+
+    def _gather_polls(self, max_seconds: float) -> None:
+        """Schedule the next batch after `max_seconds`, unless it is due sooner."""
+        if max_seconds < MIN_DELAY_SECONDS:
+            self._schedule_batch()
+        elif not self._is_batch_scheduled and self._loop.time() + max_seconds < self._gather_end_time:
+            self._cancel_gather_timer()
+            self._gather_end_time = self._loop.time() + max_seconds
+            self._gather_timer = self._loop.call_later(max_seconds, self._schedule_batch)
+
+    def _cancel_gather_timer(self) -> None:
+        if self._gather_timer is not None:
+            self._gather_timer.cancel()
+        self._gather_timer, self._gather_end_time = None, math.inf
+
+    def _schedule_batch(self) -> None:
+        if not self._is_batch_scheduled:
+            self._cancel_gather_timer()
+            self._is_batch_scheduled = True
+            delay_seconds = self._pacer.reserve_start(self._get_interval_seconds(), self._loop.time())
+            self._tasks.create_task(self._send_batch(delay_seconds))
 
     async def _send_batch(self, delay_seconds: float) -> None:
         await asyncio.sleep(delay_seconds)
-        if self._deferral is not None:
-            self._deferral.cancel()
-        self._is_batch_scheduled, self._deferral = False, None
+        self._is_batch_scheduled = False
         self._batch_number = number = self._batch_number + 1
         futures: list[asyncio.Future[msgspec.Raw]] = []
 
@@ -126,6 +146,7 @@ class PollBatcher:
             if number != self._batch_number or not self._polls:
                 raise _SupersededError
             futures[:] = self._polls
+            self._expected_count = len(futures)
             hold_seconds = max(self._polls[futures[0]].arrival_time + POLL_SECONDS - now, 0)
             return self._batch_type(self._agent_id, hold_seconds, [poll.request for poll in self._polls.values()])
 
@@ -138,7 +159,8 @@ class PollBatcher:
             if number == self._batch_number or type(error) is not UnavailableError:
                 self._fail_polls(lambda _: True, error)
         if number == self._batch_number and self._polls:
-            self._schedule_batch(MIN_DELAY_SECONDS)  # The processes that have a reply poll again meanwhile.
+            # The processes that have a reply poll again meanwhile.
+            self._gather_polls(max(self._get_gather_seconds(), MIN_DELAY_SECONDS))
 
     def _deliver_replies(self, futures: list[asyncio.Future[msgspec.Raw]], result: BatchReplies) -> None:
         self.node_count = result.node_count

@@ -5,6 +5,7 @@ It only reads the state machine. A wave of 50,000 erasures costs one log line a 
 
 import logging
 from bisect import bisect_left
+from operator import attrgetter
 
 from expunge.control.machine import ControlMachine
 from expunge.control.scheduler import compute_minimum_voter_counts, get_deadline_seconds
@@ -42,7 +43,7 @@ class ActivityMonitor:
 
     def _create_activity(self, predictions_per_second: float | None) -> ClusterActivity:
         machine = self._machine
-        nonempty_count = sum(not shard.is_empty for shard in machine.shards.promoted)
+        nonempty_count = machine.dispatcher.count_nonempty_shards()
         floor_count, _ = compute_minimum_voter_counts(machine.config, nonempty_count)
         return ClusterActivity(
             voter_count=machine.versions.voter_count,
@@ -81,7 +82,8 @@ class ActivityMonitor:
             logger.info("erasures advanced", extra=fields)
 
     def _log_failed_audits(self) -> None:
-        indexes = {shard.record.index for shard in self._machine.shards if shard.record.has_failed_audit}
+        shards = filter(attrgetter("record.has_failed_audit"), self._machine.shards)
+        indexes = {shard.record.index for shard in shards}
         if new_indexes := indexes - self._failed_audit_indexes:
             logger.error("an audit failed", extra={"shard_indexes": sorted(new_indexes)})
         self._failed_audit_indexes = indexes

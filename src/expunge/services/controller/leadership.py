@@ -22,6 +22,7 @@ from expunge.control.loading import LoadedState
 from expunge.control.machine import ControlMachine
 from expunge.control.quorum.changes import create_quorum_status
 from expunge.control.quorum.reachability import CHECK_INTERVAL_SECONDS, Reachability
+from expunge.control.status.shard_rows import PromotedRows
 from expunge.control.status.summary import create_status
 from expunge.errors import ExpungeError, NotLeaderError, UnavailableError
 from expunge.services.controller.activity import ActivityMonitor
@@ -29,6 +30,7 @@ from expunge.services.controller.archive_client import ArchiveSession
 from expunge.services.controller.archive_monitor import ArchiveMonitor
 from expunge.services.controller.archive_probe import wait_for_local_archive_failure
 from expunge.services.controller.ledger_commands import execute_ledger_command
+from expunge.services.controller.ledger_probe import LedgerOutageMonitor
 from expunge.services.controller.quorum_driver import QuorumDriver
 from expunge.services.controller.quorum_probe import QuorumProbe
 from expunge.services.controller.reply_encoder import ReplyEncoder
@@ -39,26 +41,22 @@ from expunge.services.controller.status_summary import (
     compute_max_age_seconds,
     create_summary,
 )
+from expunge.services.controller.ticks import TickScheduler
 from expunge.services.identity import create_identity
-from expunge.services.pacing import Pacer
 from expunge.services.shared_reads import SharedReads
 from expunge.storage.ledger.client import Ledger
 from expunge.storage.metadata.commit_log import CommitLog, LeadershipLostError
 
 Result = TypeVar("Result")
 
-TICK_SECONDS = 0.02
-# Every node causes iterations, and each has a fixed cost, mostly that of its commit. Beyond a burst that covers one
-# acknowledgment, they are therefore this far apart for each node (journal/decisions/node-agent.md).
-TICK_INTERVAL_SECONDS_PER_NODE = 50e-6
-TICK_BURST_COUNT = 32
 COMPACTION_INTERVAL_SECONDS = 5
 SAMPLE_INTERVAL_SECONDS = 1
 # If a standby has not called for this long, or a commit has taken this long, the commits must show who leads.
 WATCH_TIMEOUT_SECONDS = 0.6
 # Status requests wait, up to this delay, so that they take no more than this share of the leader's time.
-STATUS_TIME_SHARE = 0.1
-MAX_STATUS_DELAY_SECONDS = 0.5
+STATUS_TIME_SHARE = 0.04
+MAX_STATUS_DELAY_SECONDS = 1
+_DRIVER_REQUEST_TYPES = (protocol.ChangeQuorum, protocol.GetClusterStatus, GetStatusSummary, protocol.GetActivity)
 
 
 class ResignationError(LeadershipLostError):
@@ -72,6 +70,7 @@ class Leadership:
         log: CommitLog,
         state: LoadedState,
         ledger: Ledger,
+        ledger_monitor: LedgerOutageMonitor,
         probe: QuorumProbe,
         guard: RollbackGuard,
         quorum_driver: QuorumDriver,
@@ -83,6 +82,7 @@ class Leadership:
         self._quorum_driver = quorum_driver
         self._node_name = settings.node.name
         self._ledger = ledger
+        self._ledger_monitor = ledger_monitor
         self._log = log
         machine = ControlMachine(
             settings.config,
@@ -104,26 +104,29 @@ class Leadership:
         # By node name, when each standby last said that it hears from this leader.
         self._watch_times: dict[str, float] = {}
         self._reachability = Reachability()
-        self._status_reads = SharedReads()
+        self._status_reads, self._promoted_rows = SharedReads(), PromotedRows(machine)
         self._next_status_time = self._summary_expiry_time = -math.inf
         self._summary: StatusSummary | None = None
-        self._tick_due = asyncio.Event()
+        self._ticks = TickScheduler(self.leader, self._send_tick)
         self._tasks: set[asyncio.Task[None]] = set()
         # Done once the term is over. Its exception is the reason.
         self._term_end: asyncio.Future[None] = asyncio.get_running_loop().create_future()
 
     async def run_term(self) -> None:
         """Lead until LeadershipLostError."""
-        for coroutine in (self._send_ticks(), self._compact_metadata(), self._sample_activity()):
+        self._ticks.start_ticks()
+        for coroutine in (self._compact_metadata(), self._sample_activity()):
             self._start_task(coroutine)
         self._start_task(self._guard.watch_ledger(self._log, lambda: self.leader.machine.header.ledger_head))
         self._start_task(self._quorum_driver.run_steps(self.leader.machine, self._adopt_quorum))
         self._start_task(self._archive_monitor.run_checks())
         self._start_task(self._resign_when_unreachable())
         self._start_task(self._resign_without_archive())
+        self._start_task(self._ledger_monitor.run_probes(self.leader.get_ledger_wait_seconds))
         try:
             await self._term_end
         finally:
+            self._ticks.stop_ticks()
             for task in self._tasks:
                 task.cancel()
             for reply in self.leader.end_term():
@@ -136,6 +139,15 @@ class Leadership:
     def handle_request(self, request: protocol.Request[Any]) -> Awaitable[Any]:
         if self._term_end.done():
             raise NotLeaderError("this controller has stopped leading")
+        if isinstance(request, _DRIVER_REQUEST_TYPES):
+            return self._handle_driver_request(request)
+        if isinstance(request, protocol.PollGrantor):
+            self._reachability.record_grantor_call(request.node_name)
+        reply = self._term_end.get_loop().create_future()
+        self._handle_event(events.RequestReceived(request, reply))
+        return reply
+
+    def _handle_driver_request(self, request: protocol.Request[Any]) -> Awaitable[Any]:
         if isinstance(request, protocol.ChangeQuorum):
             return self._quorum_driver.handle_request(request, self.leader.machine)
         if isinstance(request, protocol.GetClusterStatus):
@@ -144,13 +156,7 @@ class Leadership:
             if (summary := self._summary) and time.monotonic() < self._summary_expiry_time:
                 return self._run_query(lambda: summary, is_linearizable=True)
             return self._status_reads.join_read(request, self._summarize_status)
-        if isinstance(request, protocol.GetActivity):
-            return self._run_query(lambda: self._monitor.activity, is_linearizable=False)
-        if isinstance(request, protocol.PollGrantor):
-            self._reachability.record_grantor_call(request.node_name)
-        reply = asyncio.get_running_loop().create_future()
-        self._handle_event(events.RequestReceived(request, reply))
-        return reply
+        return self._run_query(lambda: self._monitor.activity, is_linearizable=False)
 
     def answer_standby(self, request: protocol.WatchLeader) -> int | None:
         if self._term_end.done() or request.leader_id != self._log.position.leader_id:
@@ -199,8 +205,7 @@ class Leadership:
                     self._start_task(self._call_archive(command))
                 case _:
                     self._start_task(self._call_ledger(command))
-        if self.leader.needs_iteration:
-            self._tick_due.set()
+        self._ticks.schedule_ticks()
 
     async def _commit_changes(self, command: events.Commit) -> None:
         start_time = time.monotonic()
@@ -209,24 +214,21 @@ class Leadership:
         self._handle_event(events.Committed(self._log.position.commit_number))
 
     async def _call_ledger(self, command: events.LedgerCommand) -> None:
-        self._handle_event(await execute_ledger_command(self._ledger, command))
+        event = await execute_ledger_command(self._ledger, command)
+        if isinstance(event, events.LedgerCommandFailed):
+            event = replace(event, is_outage_shared=self._ledger_monitor.is_outage_shared())
+        self._handle_event(event)
 
     async def _call_archive(self, command: events.ArchiveCommand) -> None:
         self._handle_event(await self._archive.execute_command(command))
 
-    async def _send_ticks(self) -> None:
-        pacer = Pacer(TICK_BURST_COUNT)
-        while True:
-            timer = asyncio.get_running_loop().call_later(TICK_SECONDS, self._tick_due.set)
-            await self._tick_due.wait()
-            interval_seconds = len(self.leader.machine.membership.members) * TICK_INTERVAL_SECONDS_PER_NODE
-            if delay_seconds := pacer.reserve_start(min(interval_seconds, TICK_SECONDS), time.monotonic()):
-                await asyncio.sleep(delay_seconds)
-            self._tick_due.clear()
-            timer.cancel()
-            needs_heartbeats = not self._are_standbys_watching()
-            monitor = self._archive_monitor
-            self._handle_event(events.Tick(needs_heartbeats, monitor.is_archive_shared(), monitor.is_archive_verified))
+    def _send_tick(self, starts_iteration: bool) -> None:
+        try:
+            needs_heartbeats, monitor = starts_iteration and not self._are_standbys_watching(), self._archive_monitor
+            is_shared, is_verified = monitor.is_archive_shared(), monitor.is_archive_verified
+            self._handle_event(events.Tick(needs_heartbeats, is_shared, is_verified, starts_iteration))
+        except Exception as error:
+            self._end_term(error)
 
     async def _resign_when_unreachable(self) -> None:
         while True:
@@ -264,7 +266,7 @@ class Leadership:
         return self._summary
 
     async def _read_status(self, request: protocol.GetClusterStatus, close_read: Callable[[], None]) -> ClusterStatus:
-        """A status visits every shard. One for each request would delay a wave's jobs, or even the heartbeats."""
+        """In a wave, a status visits every shard. One for each request would delay the jobs, or the heartbeats."""
 
         def read_status() -> ClusterStatus:
             close_read()
@@ -292,6 +294,7 @@ class Leadership:
             quorum,
             request.ensemble_name,
             self._archive_monitor.list_problems(),
+            self._promoted_rows,
         )
 
     def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:

@@ -25,6 +25,7 @@ from expunge.services.controller.archive_probe import ProbeArchiveWrite, probe_a
 from expunge.services.controller.connection_probe import ConnectionProbe
 from expunge.services.controller.incarnation import ReplacementMonitor
 from expunge.services.controller.leadership import Leadership, ResignationError
+from expunge.services.controller.ledger_probe import LedgerOutageMonitor, ProbeLedgerWrite, probe_ledger_write
 from expunge.services.controller.quorum_driver import QuorumDriver
 from expunge.services.controller.quorum_probe import QuorumProbe
 from expunge.services.controller.rollback_guard import RollbackGuard
@@ -116,6 +117,9 @@ class Controller:
     async def answer_standby(self, request: protocol.WatchLeader) -> int | None:
         return self._get_leadership().answer_standby(request)
 
+    async def answer_ledger_probe(self, request: ProbeLedgerWrite) -> bool:
+        return await probe_ledger_write(self._ledger)
+
     def _get_leadership(self) -> Leadership:
         if self._replacements.replacement:
             raise create_replaced_error(self._replacements.replacement)
@@ -185,8 +189,9 @@ class Controller:
         state = await standby.take_over(position, self._create_leader_id())
         self._log, self._standby = standby.log, self._create_standby()
         await self._guard.record_takeover()
+        monitor = LedgerOutageMonitor(self._pool, self._view, self._settings.node.name)
         self._leadership = Leadership(
-            self._settings, self._log, state, self._ledger, self.probe, self._guard, self._quorum_driver
+            self._settings, self._log, state, self._ledger, monitor, self.probe, self._guard, self._quorum_driver
         )
         self._is_leading.set()
         logger.info("leading", extra={"leader_term": self._log.position.commit_number})
@@ -283,6 +288,7 @@ async def run_controller(settings: ProcessSettings, stop: asyncio.Event) -> None
     handlers[protocol.PollGrantor] = controller.answer_grantor
     handlers[VerifyArchiveAccess] = ArchiveVerifier(settings).verify_access
     handlers[ProbeArchiveWrite] = partial(probe_archive_write, settings)
+    handlers[ProbeLedgerWrite] = controller.answer_ledger_probe
     handlers[protocol.WatchLeader] = controller.answer_standby
     server = create_internal_server(settings, handlers)
     await server.start(settings.get_listen_host(), settings.node.get_port("controller"))
