@@ -47,6 +47,7 @@ Service = Literal[
     "reducer",
     "grantor",
     "agent",
+    "grpc",
 ]
 QuorumAction = Literal["add", "remove"]
 PositiveSeconds = Annotated[float, Meta(gt=0, le=1e9)]
@@ -198,6 +199,10 @@ class ServingConfig(Section, frozen=True):
     # Lets a new cluster start with a plug-in that fails `check-model`. It is off because such a model can break P3 and
     # P5 (journal/decisions/plug-in-determinism.md). Turn it on while developing a plug-in.
     allow_nonconforming_model: bool = False
+    # A node's predictors also serve the Open Inference Protocol over gRPC, on `base_port` + 11. It is off because it
+    # opens a port, and a request costs several times what it does over HTTP (journal/decisions/grpc.md). Turn it on
+    # where the clients speak only gRPC.
+    grpc: bool = False
 
 
 class TrainingConfig(Section, frozen=True):
