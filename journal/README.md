@@ -147,6 +147,7 @@ before the split into subpackages.
 - [The PyTorch adapter](decisions/pytorch-adapter.md)
 - [Slots with a device and threads](decisions/slot-resources.md)
 - [A transformer in a cluster: the wave and the prediction](decisions/neural-wave.md)
+- [The Open Inference Protocol over gRPC](decisions/grpc.md)
 
 ## Models and accuracy
 

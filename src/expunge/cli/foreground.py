@@ -26,6 +26,7 @@ def run_in_foreground(deployment: Deployment, as_json: bool) -> None:
         result = {
             "gateway_urls": description.gateway_urls,
             "predictor_urls": description.predictor_urls,
+            "grpc_addresses": description.grpc_addresses,
             "description_file": description_path,
             "ledger_archive": archive_location,
             "cluster_id": deployment.cluster_id,
@@ -35,6 +36,7 @@ def run_in_foreground(deployment: Deployment, as_json: bool) -> None:
             f"Expunge is running {process_count} processes. Press Ctrl-C to stop them.",
             f"  gateways    {' '.join(description.gateway_urls)}",
             f"  predictors  {' '.join(description.predictor_urls)}",
+            *([f"  gRPC        {' '.join(description.grpc_addresses)}"] if description.grpc_addresses else []),
             f"  status page {description.gateway_urls[0]}/ (sign in with monitor_token)",
             f"  tokens      {description_path}",
             f"  logs        {deployment.data_directory / (deployment.node_name or 'node-*') / 'logs'}",

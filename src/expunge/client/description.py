@@ -23,6 +23,8 @@ class ClusterDescription(Struct, frozen=True, kw_only=True):
 
     gateway_urls: list[str]
     predictor_urls: list[str]
+    # The predictors' HOST:PORT for gRPC. Empty without `[serving] grpc`.
+    grpc_addresses: list[str] = []
     token: str
     predict_token: str
     ingest_token: str

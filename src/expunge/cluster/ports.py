@@ -31,7 +31,8 @@ _BLOCK_OFFSETS = (0, 12, 24, 36)
 
 
 def list_services(settings: ProcessSettings) -> tuple[Service, ...]:
-    return _ROLE_SERVICES[settings.role]
+    has_grpc = settings.role == "predictor" and settings.config.serving.grpc
+    return (*_ROLE_SERVICES[settings.role], "grpc") if has_grpc else _ROLE_SERVICES[settings.role]
 
 
 def find_bind_error(host: str, port: int) -> OSError | None:

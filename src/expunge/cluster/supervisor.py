@@ -33,6 +33,7 @@ from expunge.config import NodeConfig, ProcessRole, ProcessSettings, Role
 from expunge.errors import ExpungeError
 from expunge.services.peer_storage import check_peer_archive, check_peer_object_store
 from expunge.services.process_group import ProcessGroup
+from expunge.transport.listener import format_address
 
 if TYPE_CHECKING:
     from expunge.cluster.etcd.member import ManagedEtcd
@@ -119,9 +120,11 @@ class Supervisor:
 
     def describe_cluster(self) -> ClusterDescription:
         cluster, secrets = self._deployment.config.cluster, self._secrets.get_value()
+        grpc_nodes = cluster.nodes if self._deployment.config.serving.grpc else ()
         return ClusterDescription(
             gateway_urls=cluster.list_urls("gateway"),
             predictor_urls=cluster.list_urls("predictor"),
+            grpc_addresses=[format_address(node.host, node.get_port("grpc")) for node in grpc_nodes],
             token=secrets.token,
             predict_token=secrets.predict_token,
             ingest_token=secrets.ingest_token,

@@ -25,6 +25,10 @@ HANDSHAKE_TIMEOUT_SECONDS = 10
 ACCEPT_RETRY_SECONDS = 0.1
 
 
+def format_address(host: str, port: int) -> str:
+    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+
+
 def _has_hung_up(connection: socket.socket) -> bool:
     """A client that has closed its side can finish no TLS handshake. Only Linux reports that ahead of unread data."""
     poller = select.poll()

@@ -13,10 +13,9 @@ from typing import Any, NamedTuple
 from expunge.control.quorum.lease import Lease
 from expunge.errors import ExpungeError, NotFoundError, OverloadedError, UnavailableError
 from expunge.services.clock import read_lease_clock
-from expunge.services.predictor.connections import HttpConnection
 from expunge.services.predictor.metrics import PredictorMetrics
 from expunge.services.predictor.refusals import RefusalPacer
-from expunge.services.predictor.request_groups import Encoder, RequestGroup
+from expunge.services.predictor.request_groups import Encoder, RequestGroup, Responder
 from expunge.services.predictor.responses import UnpromotedEnsembleError
 from expunge.services.predictor.rounds import RoundRunner
 from expunge.services.predictor.scoring_queue import NO_LEASE_ERROR, ScoringQueue
@@ -65,7 +64,7 @@ class PredictionBatcher:
 
     def submit_request(
         self,
-        connection: HttpConnection,
+        connection: Responder,
         index: int,
         inputs: Sequence[Any],
         body_size: int,

@@ -2,7 +2,7 @@
 
 import math
 import struct
-from collections.abc import Collection
+from collections.abc import Iterable
 from functools import lru_cache, partial
 from importlib.metadata import version as get_package_version
 from typing import Annotated, Any
@@ -33,6 +33,7 @@ from expunge.services.predictor.responses import JSON_CONTENT_TYPE, encode_respo
 # The protocol's data type and the `struct` format of each output.
 OUTPUT_TYPES = {"score": ("FP64", "d"), "label": ("INT32", "i")}
 FEATURE_TYPES = {"FP32": "<f4", "FP64": "<f8"}
+MAX_INPUT_TENSOR_COUNT = 2
 Size = Annotated[int, Meta(ge=0, le=2**32)]
 
 
@@ -60,7 +61,7 @@ class RequestedOutput(Struct):
 
 
 class InferenceRequest(Struct):
-    inputs: Annotated[list[InputTensor], Meta(min_length=1, max_length=2)]
+    inputs: Annotated[list[InputTensor], Meta(min_length=1, max_length=MAX_INPUT_TENSOR_COUNT)]
     id: str | None = None
     parameters: Parameters | None = None
     outputs: Annotated[list[RequestedOutput], Meta(max_length=len(OUTPUT_TYPES) * (MAX_LABEL_COUNT + 1))] | None = None
@@ -71,13 +72,8 @@ decode_texts = msgspec.json.Decoder(list[str | list[str]]).decode
 decode_numbers = msgspec.json.Decoder(list[float | list[float]]).decode
 
 
-def describe_server(model_names: list[str]) -> dict[str, Any]:
-    return {
-        "name": "expunge",
-        "version": get_package_version("expunge"),
-        "extensions": ["binary_tensor_data"],
-        "models": model_names,
-    }
+def describe_server() -> dict[str, Any]:
+    return {"name": "expunge", "version": get_package_version("expunge")}
 
 
 @lru_cache(maxsize=16)
@@ -169,6 +165,11 @@ def read_inputs(tensors: list[InputTensor], trailing_data: bytes, feature_count:
         binary_size += size or 0
     if len(trailing_data) != binary_size:
         raise InvalidInputError(f"{len(trailing_data)} bytes follow the JSON, but binary_data_size is {binary_size}")
+    return read_tensors(parts, feature_count, extra_count)
+
+
+def read_tensors(parts: list[tuple[InputTensor, bytes | None]], feature_count: int, extra_count: int) -> list[Any]:
+    """Each of the one or two `parts` has its binary data, or None if the tensor's `data` holds the elements."""
     if len(parts) == 1:
         return read_features(*parts[0], feature_count) if feature_count else read_texts(*parts[0])
     if not extra_count:
@@ -177,16 +178,18 @@ def read_inputs(tensors: list[InputTensor], trailing_data: bytes, feature_count:
     return add_features(read_texts(*text_part), read_features(*feature_part, extra_count), extra_count)
 
 
-def select_outputs(request: InferenceRequest, names: Collection[str]) -> dict[str, bool]:
-    """Return, for each requested output among `names`, whether it is sent as binary data."""
-    is_binary_default = (request.parameters or Parameters()).binary_data_output
-    outputs = {}
-    for output in request.outputs or map(RequestedOutput, names):
-        if output.name not in names:
-            raise InvalidInputError(f"an output must be one of {list(names)}")
-        is_binary = (output.parameters or Parameters()).binary_data
-        outputs[output.name] = is_binary_default if is_binary is None else is_binary
-    return outputs
+def select_output_values(
+    names: Iterable[str], served: ServedVersion, scores: list[float], labels: list[int]
+) -> dict[str, tuple[str, list[float] | list[int]]]:
+    """Return the key of OUTPUT_TYPES and the elements of each output of `names`, or of all if there is none."""
+    outputs = list_outputs(served.config.label_names, served.config.default_label_name)
+    values: dict[str, tuple[str, list[float] | list[int]]] = {}
+    for name in dict.fromkeys(names) or outputs:
+        if name not in outputs:
+            raise InvalidInputError(f"an output must be one of {list(outputs)}")
+        kind, label_index = outputs[name]
+        values[name] = kind, (scores if kind == "score" else labels)[label_index :: len(served.output_names)]
+    return values
 
 
 def encode_inference(
@@ -199,15 +202,16 @@ def encode_inference(
 ) -> bytes:
     """The outputs are checked only here, because they are those of the ensemble that has answered."""
     check_served_version(requested_version, served.version)
-    outputs = list_outputs(served.config.label_names, served.config.default_label_name)
+    is_binary_default = request.parameters is not None and request.parameters.binary_data_output
+    binary_flags = {
+        item.name: item.parameters.binary_data if item.parameters else None for item in request.outputs or ()
+    }
     tensors = []
     binary_data = b""
-    for name, is_binary in select_outputs(request, outputs).items():
-        kind, label_index = outputs[name]
+    for name, (kind, values) in select_output_values(binary_flags, served, scores, labels).items():
         datatype, format_character = OUTPUT_TYPES[kind]
-        values = (scores if kind == "score" else labels)[label_index :: len(served.output_names)]
         tensor: dict[str, Any] = {"name": name, "datatype": datatype, "shape": [len(values)]}
-        if is_binary:
+        if is_binary_default if (is_binary := binary_flags.get(name)) is None else is_binary:
             data = struct.pack(f"<{len(values)}{format_character}", *values)
             tensor["parameters"] = {"binary_data_size": len(data)}
             binary_data += data

@@ -11,8 +11,7 @@ import time
 from collections import deque
 
 from expunge.errors import OverloadedError
-from expunge.services.predictor.connections import HttpConnection
-from expunge.services.predictor.request_groups import RequestGroup
+from expunge.services.predictor.request_groups import RequestGroup, Responder
 
 MAX_REFUSAL_SHARE = 0.2
 INTERVAL_SECONDS = 0.002
@@ -32,7 +31,7 @@ class RefusalPacer:
         self.answer_count = 0
         self.model_seconds = 0.0
         self._tasks = tasks
-        self._requests: deque[tuple[HttpConnection, int]] = deque()
+        self._requests: deque[tuple[Responder, int]] = deque()
         self._is_sending = False
 
     def refuse_requests(self, group: RequestGroup) -> None:

@@ -2,13 +2,20 @@
 
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
-from typing import Any
+from typing import Any, Protocol
 
 from expunge.catalog import DEFAULT_ENSEMBLE_NAME
 from expunge.config import EnsembleConfig
 from expunge.errors import ExpungeError
 from expunge.models.base import Array
-from expunge.services.predictor.connections import HttpConnection
+
+
+class Responder(Protocol):
+    """An HTTP connection, or one gRPC call. Each of its requests gets one response or one error."""
+
+    def send_response(self, index: int, response: bytes) -> None: ...
+    def send_error(self, index: int, error: ExpungeError) -> None: ...
+    def is_closing(self) -> bool: ...
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -25,7 +32,7 @@ class ServedVersion:
     output_names: tuple[str, ...] = ("label",)
 
 
-# Returns the HTTP response for one request's scores and labels, or raises ExpungeError. With `label_names`, the
+# Returns the response for one request's scores and labels, or raises ExpungeError. With `label_names`, the
 # lists have the values of the first input, in the order of the names, then those of the second, and so on.
 Encoder = Callable[[ServedVersion, list[float], list[int]], bytes]
 
@@ -38,7 +45,7 @@ class RequestGroup:
     arrived_at: float
     body_bytes: int = 0
     # The connection, the request index on it, the input count, the body's size and the encoder.
-    requests: list[tuple[HttpConnection, int, int, int, Encoder]] = field(default_factory=list)
+    requests: list[tuple[Responder, int, int, int, Encoder]] = field(default_factory=list)
     inputs: list[Any] = field(default_factory=list)
     arrival_round_number: int = 0
     # None stands for the promoted ensemble.

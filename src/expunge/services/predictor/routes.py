@@ -2,9 +2,8 @@
 
 import re
 from collections.abc import Callable
-from typing import Protocol
 
-from expunge.catalog import PROMOTED_MODEL_NAME, Catalog
+from expunge.catalog import PROMOTED_MODEL_NAME
 from expunge.errors import InvalidInputError, NotFoundError, UnavailableError
 from expunge.services.authorization import Authorizer
 from expunge.services.content_encoding import is_gzip_encoded, iterate_gzip_chunks
@@ -12,6 +11,12 @@ from expunge.services.predictor import open_inference
 from expunge.services.predictor.batcher import PredictionBatcher
 from expunge.services.predictor.connections import Body, Handler, HttpConnection
 from expunge.services.predictor.inputs import parse_version
+from expunge.services.predictor.model_status import (
+    PredictorStatus,
+    describe_served_model,
+    is_model_ready,
+    list_model_states,
+)
 from expunge.services.predictor.predict_route import create_predict_handler
 from expunge.services.predictor.responses import MethodNotAllowedError, encode_json_response, encode_response
 
@@ -22,15 +27,6 @@ ORIGIN_PATTERN = re.compile(rb"^https?://[^/?]*", re.IGNORECASE)
 NOT_READY_STATUS = 400
 # Decompression runs on the event loop, where other predictions wait for it.
 MAX_DECOMPRESSED_BYTES = 1024**2
-
-
-class PredictorStatus(Protocol):
-    def is_serving(self) -> bool: ...
-    def count_voters(self, ensemble_name: str | None) -> int: ...
-
-    def get_catalog(self) -> Catalog: ...
-    def get_version(self) -> int: ...
-    def encode_metrics(self) -> bytes: ...
 
 
 def create_get_handler(method: bytes, create_response: Callable[[], bytes]) -> Handler:
@@ -124,37 +120,21 @@ class Routes:
             raise UnavailableError("this predictor holds no lease, or is shutting down")
         return encode_json_response(200, {"ready": True})
 
-    def _list_ensemble_names(self) -> list[str | None]:
-        return [None, *(ensemble.name for ensemble in self._status.get_catalog().ensembles)]
-
-    def _is_model_ready(self, ensemble_name: str | None) -> bool:
-        return self._status.count_voters(ensemble_name) > 0 and self._status.is_serving()
-
     def _report_server_metadata(self) -> bytes:
-        model_names = [name or PROMOTED_MODEL_NAME for name in self._list_ensemble_names()]
-        return encode_json_response(200, open_inference.describe_server(model_names))
+        model_names = [model["name"] for model in list_model_states(self._status)]
+        fields = {"extensions": ["binary_tensor_data"], "models": model_names}
+        return encode_json_response(200, open_inference.describe_server() | fields)
 
     def _report_model_index(self) -> bytes:
-        models = [
-            {
-                "name": name or PROMOTED_MODEL_NAME,
-                "version": str(self._status.get_version()),
-                "state": "READY" if self._is_model_ready(name) else "UNAVAILABLE",
-            }
-            for name in self._list_ensemble_names()
-        ]
-        return encode_json_response(200, models)
+        return encode_json_response(200, list_model_states(self._status))
 
     def _report_model_readiness(self, ensemble_name: str | None, version: int | None) -> bytes:
-        is_ready = self._is_model_ready(ensemble_name) and version in (None, self._status.get_version())
+        is_ready = is_model_ready(self._status, ensemble_name, version)
         body = {"name": ensemble_name or PROMOTED_MODEL_NAME, "ready": is_ready}
         return encode_json_response(200 if is_ready else NOT_READY_STATUS, body)
 
     def _report_model_metadata(self, ensemble_name: str | None, version: int | None) -> bytes:
-        config = self._status.get_catalog().get_ensemble(ensemble_name).specification.ensemble
-        open_inference.check_served_version(version, self._status.get_version())
-        model = open_inference.describe_model(ensemble_name, config, self._status.get_version())
-        return encode_json_response(200, model)
+        return encode_json_response(200, describe_served_model(self._status, ensemble_name, version))
 
     def _report_metrics(self) -> bytes:
         return encode_response(200, self._status.encode_metrics(), b"text/plain; version=0.0.4; charset=utf-8")
