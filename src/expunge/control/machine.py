@@ -440,7 +440,7 @@ class ControlMachine:
         self._record_serving_state(commit_number, now)
         header = self.header
         self.archive.record_commit(header.ledger_head.sequence, self.versions.header.version, header.change_number, now)
-        if not self.adopter.is_adopting and self.purge.start_round(now):
+        if not self.adopter.is_adopting and self.purge.start_round(now, self.dispatcher.conditions.is_wave_running):
             self.purge.stage_view(commit_number, self._create_sweep_view())
             self.purge.release_view(self.commit_watermark)
             is_watermark_needed = True

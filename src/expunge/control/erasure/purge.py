@@ -23,6 +23,9 @@ ROUND_INTERVAL_SECONDS = 0.5
 MIN_ROUND_INTERVAL_SECONDS = 0.1
 # A round costs the leader a poll and a view for each store, so a large cluster has no faster ones for a waiting purge.
 MAX_VIEWS_PER_SECOND = 400
+# In a wave each view lists most shards, and makes each store delete and read files. Most of that can follow the wave.
+MAX_WAVE_VIEWS_PER_SECOND = 16
+MAX_WAVE_ROUND_INTERVAL_SECONDS = 3
 PIN_TIMEOUT_SECONDS = 60
 MAX_PINS = 256
 
@@ -106,11 +109,14 @@ class PurgeTracker:
         sweepers = self._membership.list_required_sweepers()
         return sorted({member.record.node.name for member in sweepers if member.swept_round < required_round})
 
-    def start_round(self, now: float) -> bool:
+    def start_round(self, now: float, is_wave_running: bool) -> bool:
         """Start a round if one is due. The caller then passes its view to `stage_view`."""
         is_awaited = bool(self.sweeping) and self.sweeping[-1].required_round > self.round
         min_seconds = max(MIN_ROUND_INTERVAL_SECONDS, len(self._membership.members) / MAX_VIEWS_PER_SECOND)
         interval_seconds = min(min_seconds, ROUND_INTERVAL_SECONDS) if is_awaited else ROUND_INTERVAL_SECONDS
+        if is_wave_running and len(self._membership.members) > MAX_WAVE_VIEWS_PER_SECOND * ROUND_INTERVAL_SECONDS:
+            wave_seconds = len(self._membership.members) / MAX_WAVE_VIEWS_PER_SECOND
+            interval_seconds = min(wave_seconds, MAX_WAVE_ROUND_INTERVAL_SECONDS)
         if self._staged_view is not None or now < self._round_time + interval_seconds:
             return False
         self.round += 1

@@ -34,7 +34,8 @@ class AttemptIndex:
 
     def record_announcement(self, attempt: Attempt, prefetch_number: int) -> None:
         attempt.prefetch_number = prefetch_number
-        self.announced[attempt] = self.finished.pop(attempt)
+        if shard := self.finished.pop(attempt, None):
+            self.announced[attempt] = shard
         self.urgent.pop(attempt, None)
 
     def remove_attempt(self, attempt: Attempt) -> None:

@@ -89,7 +89,7 @@ class Dispatcher:
             self._config, self._shards.promoted, self._versions, self._erasures, self._transitions, self._handle_fence
         )
         self._reconcile_time = -math.inf
-        self._load.wave_shards.clear()
+        self.conditions.wave_shards.clear()
         self._examined_shards: dict[Shard, None] = {}
         self._resource_waits = ResourceWaits(self._shards, self._trainers)
         self._transitions.changed_shards.update(dict.fromkeys(self._shards))
@@ -232,7 +232,7 @@ class Dispatcher:
     def _select_affected_shards(self, erasures: list[Erasure]) -> dict[Shard, None]:
         """Return the shards of `erasures`, less the voters that keep their position in a wave's queue."""
         shards = dict.fromkeys(itertools.chain.from_iterable(erasure.shards for erasure in erasures))
-        wave_shards, individual_shards = self._load.wave_shards, self._erasures.individual_shards
+        wave_shards, individual_shards = self.conditions.wave_shards, self._erasures.individual_shards
         return {
             shard: None
             for shard in shards

@@ -42,9 +42,9 @@ class ErasureLoad:
         self._arrivals = _Period(2 * scheduler.BURST_GAP_SECONDS)
         # Near the capacity a backlog comes and goes. If each were a new wave, it would keep stopping the rewrites.
         self._wave_period = _Period(scheduler.MAX_YIELD_SECONDS)
-        # The last erasure that belongs to a wave, and the promoted shards that have yet to apply such an erasure.
+        # The last erasure that belongs to a wave. `wave_shards` are the promoted ones that have yet to apply one.
         self._wave_sequence = 0
-        self.wave_shards: set[Shard] = set()
+        self._wave_admission_time = self._last_training_time = -math.inf
 
     def update_conditions(self, admitted_erasures: list[Erasure], shards: Collection[Shard]) -> None:
         """`shards` are those whose pending erasures may have changed."""
@@ -59,18 +59,29 @@ class ErasureLoad:
             has_backlog = job_count - self._trainers.attempts.count_results() > 2 * slot_count
         else:
             has_backlog = job_count > slot_count
-        if has_backlog or not conditions.are_erasures_steady:
-            self._wave_sequence = max(self._wave_sequence, sequence)
-        self.wave_shards.difference_update(shards)
-        self.wave_shards.update(
+        if sequence > self._wave_sequence and (has_backlog or not conditions.are_erasures_steady):
+            self._wave_sequence, self._wave_admission_time = sequence, now
+        conditions.wave_shards.difference_update(shards)
+        conditions.wave_shards.update(
             shard
             for shard in shards
             if shard.is_promoted and shard.is_in_wave and shard.untrained[0].sequence <= self._wave_sequence
         )
-        conditions.is_wave_running = has_backlog or bool(self.wave_shards)
+        if is_training := has_backlog or bool(conditions.wave_shards):
+            self._last_training_time = now
+        conditions.is_wave_ending = conditions.is_wave_running and not is_training and self._awaits_report()
+        conditions.is_wave_running = is_training or conditions.is_wave_ending
         if conditions.is_wave_running:
             self._wave_period.record_event(now)
         conditions.is_wave_long = self._wave_period.has_lasted(scheduler.MAX_YIELD_SECONDS, now)
+
+    def _awaits_report(self) -> bool:
+        """The purge would compete with the wave's last sum and with the writes that report it as `retrained`."""
+        now, unretrained = self._conditions.now, self._erasures.unretrained
+        is_recent = now < self._last_training_time + scheduler.MAX_SHORT_JOB_SECONDS
+        return (
+            is_recent and bool(unretrained) and unretrained.get_oldest_seconds(now) >= now - self._wave_admission_time
+        )
 
     def should_hold_retrains(self, queued_id_count: int, shard_count: int, deadline_seconds: float) -> bool:
         """Return whether the ids that wait for their admission would make most short retrains start again.
@@ -80,7 +91,7 @@ class ErasureLoad:
         max_seconds = min(scheduler.MAX_FENCE_DELAY_SECONDS, scheduler.get_margin_seconds(deadline_seconds) / 2)
         return (
             queued_id_count >= shard_count
-            and bool(self.wave_shards)
+            and bool(self._conditions.wave_shards)
             and self._are_retrains_short()
             and self._erasures.unretrained.get_oldest_seconds(self._conditions.now) < max_seconds
         )

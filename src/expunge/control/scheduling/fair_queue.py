@@ -79,7 +79,7 @@ class FairQueue:
         """Record that `shard` is ready. It keeps its position while it has a job of another kind."""
         flow, now = self.flows[job_class], self._conditions.now
         if job_class.get_priority is not None:
-            flow.backlog[shard] = job_class.get_priority(shard)
+            flow.backlog[shard] = job_class.get_priority(shard, self._conditions)
         elif shard not in flow.backlog:
             flow.backlog[shard] = create_arrival_priority(shard, now)
         if shard.attempt is None:

@@ -8,7 +8,7 @@ earlier, except the end of a wave, and the start and the end of steady erasures.
 import math
 from collections import Counter
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 
 from expunge.catalog import get_ensemble_id
@@ -34,8 +34,10 @@ class ClusterConditions:
     now: float = 0
     # Unix time less `now`.
     clock_offset_seconds: float = 0
-    # `erasure_load.py` defines these four. A long wave has lasted, or recurred, for MAX_YIELD_SECONDS.
+    # `erasure_load.py` defines these six. A long wave has lasted, or recurred, for MAX_YIELD_SECONDS.
+    wave_shards: set[Shard] = field(default_factory=set)
     is_wave_running: bool = False
+    is_wave_ending: bool = False
     is_wave_long: bool = False
     are_erasures_steady: bool = False
     are_retrains_held: bool = False
@@ -83,7 +85,7 @@ class JobClass:
     # Its jobs would compete with a wave and its purge for the disks, so they leave even free slots unused.
     yields_to_wave: bool = False
     # The order of its shards. By default it is the order in which they became ready.
-    get_priority: Callable[[Shard], scheduler.JobPriority] | None = None
+    get_priority: Callable[[Shard, ClusterConditions], scheduler.JobPriority] | None = None
 
     def compute_start_time(self, shard: Shard, conditions: ClusterConditions) -> float:
         """Return the ready time, or the end of the shard's backoff if that is later."""
@@ -166,6 +168,15 @@ def _get_unpromoted_rewrite_time(shard: Shard, conditions: ClusterConditions) ->
 
 def _get_retrain_time(shard: Shard, conditions: ClusterConditions) -> float:
     return -math.inf if shard.is_promoted and shard.untrained else math.inf
+
+
+def _get_retrain_priority(shard: Shard, conditions: ClusterConditions) -> scheduler.JobPriority:
+    """The short job of a dropped shard with an individual erasure overtakes a wave, until that is long or at risk."""
+    priority = scheduler.get_job_priority(shard)
+    is_urgent = not priority.is_voting and shard.is_promoted and shard.has_individual_erasure
+    is_short = shard.full_training_seconds <= scheduler.MAX_SHORT_JOB_SECONDS
+    may_overtake = conditions.wave_shards and conditions.has_deadline_slack and not conditions.is_wave_long
+    return priority._replace(sequence=0) if is_urgent and is_short and may_overtake else priority
 
 
 def _get_new_model_time(shard: Shard, conditions: ClusterConditions) -> float:
@@ -312,7 +323,7 @@ def _limit_crash_retries(conditions: ClusterConditions, slot_count: int, running
 # The table. Its first columns are the name, the kind, the rank, the weight, `due_seconds` and `is_preemptible`.
 
 _YIELD, _DELAY = scheduler.MAX_YIELD_SECONDS, scheduler.MAX_DELAY_SECONDS
-_create_retrain_class = partial(JobClass, get_priority=scheduler.get_job_priority)
+_create_retrain_class = partial(JobClass, get_priority=_get_retrain_priority)
 _create_background_class = partial(JobClass, yields_to_wave=True)
 
 REWRITE = JobClass("rewrite", "rewrite", 0, 1 / 4, 0, False, _get_promoted_rewrite_time)

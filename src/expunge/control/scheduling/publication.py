@@ -7,7 +7,7 @@ journal/decisions/version-rate.md and journal/decisions/sum-distribution.md have
 """
 
 import math
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 
 from expunge.control.erasure.tracker import ErasureTracker
 from expunge.control.nodes.attempt_index import AttemptIndex
@@ -29,6 +29,10 @@ INGEST_INTERVAL_TO_LOAD_TIME_RATIO = 16
 # Above this many nodes, that limit grows in proportion to them, up to this factor.
 INGEST_INTERVAL_NODE_COUNT = 24
 MAX_INGEST_NODE_FACTOR = 2.5
+# A wave that should end within one load time gets no further group before its last, for this many load times at most.
+MAX_HELD_LOAD_COUNT = 3
+# From this size, a wave's last group is announced one iteration before its commit, so that its sum overlaps that.
+MIN_OVERLAPPED_GROUP_SIZE = 128
 # A group is committed after this time if half of the predictors have loaded it, so that it can become active at once.
 # The model of an individual erasure does not wait for any.
 MAX_PREFETCH_SECONDS = 1
@@ -105,7 +109,7 @@ class ModelPublisher:
     def advance_models(self, now: float, unix_time: float) -> None:
         if not self._attempts.count_results():
             return
-        if self._load_seconds > MAX_INDIVIDUAL_PREFETCH_SECONDS and self._expects_last_job():
+        if self._load_seconds > MAX_INDIVIDUAL_PREFETCH_SECONDS and self._is_wave_trained():
             self._publish_complete_wave(now, unix_time)
         self._publish_loaded_models(now, unix_time)
         if self._announce_models(now) and not self._predictors.serving_count:
@@ -117,24 +121,33 @@ class ModelPublisher:
         has_end = conditions.is_wave_running or not conditions.are_erasures_steady
         return has_end and bool(self._erasures.untrained_shards) and not conditions.waiting_retrain_count
 
-    def _are_retrains_finished(self, is_exempt: Callable[[Shard], bool]) -> bool:
-        """`is_exempt` may select only shards with an individual erasure."""
+    def _is_wave_trained(self) -> bool:
+        shards = self._conditions.wave_shards
+        return 0 < len(shards) <= self._attempts.count_results() and all(map(_has_result, shards))
+
+    def _are_retrains_finished(self) -> bool:
+        """The shards with an individual erasure do not count."""
         shards = self._erasures.untrained_shards
         if len(shards) > self._attempts.count_results() + len(self._erasures.individual_shards):
             return False
-        return all(_has_result(shard) or is_exempt(shard) for shard in reversed(shards.values()))
+        return all(_has_result(shard) or shard.has_individual_erasure for shard in reversed(shards.values()))
 
     def _publish_complete_wave(self, now: float, unix_time: float) -> None:
-        """Commit the rest of a fused ensemble's wave without a prefetch, once its last job has finished.
+        """Commit the rest of a fused ensemble's wave without waiting for a prefetch.
 
         The predictors then load one sum, in place of that of the current group and that of the last one. They get it at
         about the same time, so tokens stall few requests.
         """
-        if not self._are_retrains_finished(lambda shard: not shard.is_in_wave):
+        finished, announced = self._attempts.finished, self._attempts.announced
+        if not all(_is_summed(shard.attempt) for shard in self._conditions.wave_shards):
             return
-        attempts = [(item.attempt, item) for item in self._erasures.untrained_shards.values() if item.is_in_wave]
-        if all(_is_summed(attempt) for attempt, _ in attempts):
-            self._publish_models([(attempt, shard) for attempt, shard in attempts if attempt], now, unix_time)
+        if len(finished) >= MIN_OVERLAPPED_GROUP_SIZE:
+            self._announce_group([*announced, *finished], now)
+        else:
+            attempts = [
+                (attempt, shard) for attempt, shard in finished.items() if shard in self._conditions.wave_shards
+            ]
+            self._publish_models([*announced.items(), *attempts], now, unix_time)
 
     def _publish_loaded_models(self, now: float, unix_time: float) -> None:
         if not (announced := self._attempts.announced):
@@ -180,14 +193,19 @@ class ModelPublisher:
             for attempt, shard in self._list_individual_attempts()
             if attempt in finished and _serves_erasure(shard, attempt)
         ]
-        if not attempts and finished and self._may_change_group(now) and self._is_group_due(now):
-            attempts = list(finished)
-            self._group_number, self._announcement_time, self._is_group_loaded = self.prefetch_number + 1, now, False
         if attempts:
             self.prefetch_number += 1
+            for attempt in attempts:
+                self._attempts.record_announcement(attempt, self.prefetch_number)
+        elif finished and self._may_change_group(now) and self._is_group_due(now):
+            self._announce_group(attempts := list(finished), now)
+        return bool(attempts)
+
+    def _announce_group(self, attempts: list[Attempt], now: float) -> None:
+        self._group_number = self.prefetch_number = self.prefetch_number + 1
+        self._announcement_time, self._is_group_loaded = now, False
         for attempt in attempts:
             self._attempts.record_announcement(attempt, self.prefetch_number)
-        return bool(attempts)
 
     def _has_announced_group(self) -> bool:
         return any(attempt.prefetch_number == self._group_number for attempt in self._attempts.announced)
@@ -201,13 +219,27 @@ class ModelPublisher:
             min(INTERVAL_TO_LOAD_TIME_RATIO * self._load_seconds, MAX_ANNOUNCEMENT_INTERVAL_SECONDS),
             self._conditions.version_interval_seconds,
         )
+        if self._is_wave_trained():
+            return True
+        would_delay_last_sum = self._conditions.is_wave_ending and not self._attempts.urgent
+        if would_delay_last_sum or self._should_await_last_group(elapsed_seconds):
+            return False
         if self._expects_last_job() and self._has_finished_retrain():
             # If loads are slow, a group announced now would delay the last one.
-            is_complete = self._are_retrains_finished(lambda shard: shard.has_individual_erasure)
+            is_complete = self._are_retrains_finished()
             return is_complete or elapsed_seconds >= 2 * interval_seconds - self._conditions.version_interval_seconds
         if elapsed_seconds < interval_seconds:
             return False
         return bool(self._attempts.urgent) or elapsed_seconds >= self._compute_ingest_interval_seconds()
+
+    def _should_await_last_group(self, elapsed_seconds: float) -> bool:
+        """Return whether the wave, at its rate since the last group, ends before a slow load of another would."""
+        load_seconds, wave_count = self._load_seconds, len(self._conditions.wave_shards)
+        if not wave_count or load_seconds <= MAX_INDIVIDUAL_PREFETCH_SECONDS:
+            return False
+        finished_count = len(self._attempts.urgent)
+        is_end_near = (wave_count - finished_count) * elapsed_seconds < finished_count * load_seconds
+        return is_end_near and elapsed_seconds < MAX_HELD_LOAD_COUNT * load_seconds
 
     def _has_finished_retrain(self) -> bool:
         return any(_serves_erasure(shard, attempt) for attempt, shard in self._attempts.urgent.items())
