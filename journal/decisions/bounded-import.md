@@ -39,4 +39,7 @@ body for 15 s before its 429, which the SDK follows for as long as it takes. Rew
 Bulk batches also no longer count toward the 1,024 from which the older half is compacted. So `production` should compact nothing before it trains, and `large` on 24 GB once, near its end. **Neither has run on separate machines.**
 `tests/cluster/test_import_space.py` imports 123 MB into room for 74 MB of batches.
 
-The 339 failed jobs were reads that timed out behind 35 GB of indexes from one store. I changed nothing in the transport for them.
+## Jobs that failed on closed connections
+
+I first blamed the 35 GB of indexes alone, but a later run lost a job with all three owners "closed" at the start of training. Each of 384 trainers then dials each store, at 2.3 ms of its CPU time for a handshake. A read
+that waits for that has received nothing, so it started pings, which need a second handshake, and four missed pings closed the first. A connection in its handshake now starts no ping. This follows from the code and one log line.

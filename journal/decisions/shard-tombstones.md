@@ -40,5 +40,35 @@ The stage `ledger` took 2.7 s at `large`, mostly, I assume, behind those reads: 
 | Before | 18.7 | 92, 75, 81 |
 | An upsert in place of `INSERT ... SELECT ... ORDER BY`, which went through a temporary file, and the checkpoint 10 s later | 6.9 | 28, 25, 19 |
 
-With the leader's encoding and five TLS writes, 70 ms, and 55 ms on a disk of 125 MiB/s, an entry should take about 0.2 s, and a wave's mean wait 0.35 s. Half of an entry is the zeros of whole-user tombstones.
-Leaving them out would halve the rest, and needs a new entry format. Not built.
+## On one machine
+
+`experiments/wave_reads.py 5 4 256 500000`, alternately, three runs each. The figures are sums over a role's processes until the wave is retrained. The CPUs were shared, so wall times say nothing.
+
+| | Before | After |
+|---|---|---|
+| 20 trainers: MB read; MB of private memory added; CPU-s | 998, 559, 493; 2,117, 2,011, 2,006; 9.6, 7.5, 7.8 | 27, 28, 25; 80, 96, 88; 3.4, 4.3, 3.8 |
+| 5 ledgers: MB sent and written | 825, 360, 367 | 128, 129, 126 |
+| 5 reducers: MB sent | 516, 522, 423 | 1.5, 1.1, 0.5 |
+
+The first old run had the storm. Two new runs had twice the jobs, because the first jobs no longer wait, and ran before the last list had arrived. With 4,096 shards there was one job each, and every audit matched.
+
+## On 48 machines
+
+With only the reads changed, on hosts that took 30 to 40% of the CPU time, the wave took 17 s and caused no election. **The stage `ledger` still took 3.5 s**, so my guess above was wrong.
+
+| Cause | Change |
+|---|---|
+| A ledger process spent 46% of its time in TLS handshakes, since 384 trainers dialed it at once and hedged to the other four. Session tickets are not the cost: 2.3 ms with and without. | Trainers ask through their agents, which keep a connection to each ledger. |
+| The leader's node sent 68 MB for the ledgers, over a link of 45 to 110 MB/s. | A large entry is compressed once, in a thread, to 53%, and sent without a copy. A stored format without the zeros would also have halved the archive's upload, but an old release would misread it. |
+| A write that takes over a second is repeated, whole. | The second round asks whether the node has the entry. |
+| A ledger copied an entry from up to three peers while the leader was still sending it. | It waits 0.5 to 1 s, and looks again. |
+| The leader read each entry back to verify the chain. | A ledger node verifies it, and returns the parent. |
+| Three or four entries followed each other, each with a commit. | An entry takes 400,000 ids, which are as many bytes on the link as 200,000 were. |
+| The ledger's scrub read a large entry twice a second for ever. | It reads 0.5 MB a second. |
+
+On one machine the controllers then wrote 64 MB in place of 107. Having a ledger node forward the entry was not built: it shares the leader's link, and its disk would delay the other four.
+
+## What still grows with the wave
+
+- Each node receives it once, and writes a file of 50 MB.
+- A trainer that audits reads it from its reducer, and keeps 32 MB. A job of another ensemble, and a worker's trainer after 10 s, index all of it, at 100 MB and 0.2 CPU-seconds.

@@ -12,7 +12,9 @@ from expunge.formats import LedgerEntry, LedgerErasure, LedgerHead
 from expunge.services import node_ledger
 from expunge.services.gateway.context import GatewayContext
 from expunge.services.ledger import entry_reads
+from expunge.storage.ledger import client
 from expunge.storage.ledger.client import get_entry_head
+from expunge.storage.ledger.protocol import WriteLargeItem
 from expunge.storage.quorum_view import QuorumView
 from expunge.transport.rpc import RpcServer
 from tests.support.store_cluster import read_entries, run_store_cluster
@@ -136,3 +138,24 @@ async def test_shard_is_read_from_a_node_that_has_the_chain(tmp_path):
         assert (await cluster.open_ledger().read_shard_entries(1, heads[2], 0)).parent == heads[1]
         with pytest.raises(UnavailableError, match="lacks the ledger entry with sequence=2"):
             await cluster.open_ledger().read_shard_entries(0, LedgerHead(2, bytes(32)), 0)
+
+
+@pytest.mark.parametrize("loses_disk", [False, True])
+async def test_slow_write_of_a_large_entry_is_sent_again_only_to_a_node_that_lacks_it(
+    tmp_path, monkeypatch, loses_disk
+):
+    monkeypatch.setattr(client, "MIN_RECOVERY_SECONDS", 0)
+    async with run_store_cluster(tmp_path) as cluster:
+        sizes = []
+
+        async def call(host, port, request, timeout_seconds):
+            if isinstance(request, WriteLargeItem):
+                sizes.append(len(request.compressed_value))
+                if loses_disk and len(sizes) == 1:
+                    return None
+            return await cluster.pool.call(host, port, request, timeout_seconds)
+
+        heads = await append_entries(client.Ledger(SimpleNamespace(call=call), cluster.nodes[:1]), [LARGE_COUNT])
+        assert len(sizes) == 1 + loses_disk
+        assert sizes[0] < MAX_SMALL_ENTRY_BYTES / 2
+        assert await cluster.open_ledger(0).verify_ancestors(0, heads[1]) == heads[0]

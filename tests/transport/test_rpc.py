@@ -178,6 +178,23 @@ async def test_reads_from_a_silent_peer_end_long_before_their_timeout_until_it_a
     await server.close()
 
 
+async def test_peer_that_is_slow_to_finish_a_tls_handshake_gets_no_ping(port, tmp_path, monkeypatch):
+    """Each ping would need another handshake, and its timeout would close the first."""
+    monkeypatch.setattr(rpc, "_READ_CHECK_SECONDS", 0.05)
+    monkeypatch.setattr(rpc, "_TLS_TIMEOUT_SECONDS", 0.5)
+    pool, pinged_addresses = RpcPool("token", create_tls_config(tmp_path / "authority")), []
+
+    async def send_ping(address):
+        pinged_addresses.append(address)
+        return True
+
+    monkeypatch.setattr(pool, "send_ping", send_ping)
+    with socket.create_server((HOST, port)), pytest.raises(UnavailableError, match="cannot connect"):
+        await pool.call(HOST, port, ReadZeros(0), 600)
+    assert pinged_addresses == []
+    await pool.close()
+
+
 async def test_timeouts_replace_a_connection_only_after_a_long_silence(service: Service, monkeypatch) -> None:
     async def time_out_and_get_connection():
         with pytest.raises(UnavailableError, match="did not answer"):

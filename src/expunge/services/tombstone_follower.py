@@ -46,6 +46,8 @@ FLUSH_DELAY_SECONDS = 10
 MAX_DIRECT_ENTRIES = 16_384
 # Entries are read from the ledger into runs of about this size, which bounds the memory of a rebuild.
 MAX_READ_BYTES = 4 * 1024**2
+# Up to this many tombstones are written only once they are merged, so that a wave is not written twice.
+MAX_UNMERGED_TOMBSTONES = 600_000
 # The holder of the directory's lock counts as frozen once it has changed no file for this long.
 LOCK_TIMEOUT_SECONDS = 5
 LOCK_POLL_SECONDS = 0.05
@@ -197,11 +199,14 @@ class TombstoneFollower:
     ) -> list[TombstoneRun]:
         """Return runs that hold the chain through `head`, oldest first. What no file holds is read from the ledger."""
         runs: list[TombstoneRun] = []
+        # The other processes take a new file as the sign that this one makes progress.
+        read_count, progress_deadline = 0, time.monotonic() + LOCK_TIMEOUT_SECONDS / 2
         while head.sequence > 0:
             run = await asyncio.to_thread(directory.open_run, head)
             if run is None:
                 run = await self._read_run(directory.find_last_sequence(head.sequence - 1), head)
-                if should_store:
+                read_count += run.header.tombstone_count
+                if should_store and (read_count > MAX_UNMERGED_TOMBSTONES or time.monotonic() > progress_deadline):
                     run = await asyncio.to_thread(directory.store_run, run)
             runs.append(run)
             head = run.header.parent

@@ -314,7 +314,7 @@ class _ClientConnection(FrameProtocol):
         self._address = f"{host}:{port}"
         self.token = token
         self._error: ExpungeError | None = None
-        self._is_in_handshake = False
+        self.is_in_handshake = False
         self._may_send = asyncio.Event()
         self._replies: dict[int, asyncio.Future[tuple[str, memoryview] | None]] = {}
         self._last_call_id = _HANDSHAKE_CALL_ID
@@ -328,12 +328,12 @@ class _ClientConnection(FrameProtocol):
             async with asyncio.timeout(_CONNECT_TIMEOUT_SECONDS):
                 transport, _ = await loop.create_connection(asyncio.Protocol if context else lambda: self, host, port)
             if context:
-                self._is_in_handshake = True
+                self.is_in_handshake = True
                 async with asyncio.timeout(_TLS_TIMEOUT_SECONDS):
                     tls_transport = await loop.start_tls(transport, self, context, server_hostname=host)
                 if tls_transport is None or tls_transport.is_closing():
                     raise ConnectionResetError
-                self._is_in_handshake, self._silence_start_time = False, time.monotonic()
+                self.is_in_handshake, self._silence_start_time = False, time.monotonic()
                 self.connection_made(tls_transport)
         except OSError as error:
             self._fail_calls(UnavailableError(f"cannot connect to {self._address}: {error!r}"))
@@ -394,7 +394,7 @@ class _ClientConnection(FrameProtocol):
 
     def retire_if_unresponsive(self) -> None:
         """After a partition or a power loss, TCP can take minutes to recover or fail. Later calls then reconnect."""
-        is_unresponsive = self._call_read_count == self.read_count and not self._is_in_handshake
+        is_unresponsive = self._call_read_count == self.read_count and not self.is_in_handshake
         if is_unresponsive and time.monotonic() >= self._silence_start_time + _MAX_SILENCE_SECONDS:
             self.retire()
 
@@ -521,7 +521,7 @@ class RpcPool:
         """Return when the peer answers, refuses a connection, or sends data over a link that is too full for pings."""
         loop, read_count = asyncio.get_running_loop(), -1
         # A peer that is only overloaded would miss pings too, and each miss makes it repeat two TLS handshakes.
-        while connection.read_count != read_count:
+        while connection.read_count != read_count or (connection.is_in_handshake and not connection.is_closed()):
             read_count = connection.read_count
             await asyncio.sleep(_READ_CHECK_SECONDS)
         for ping_count in range(1, _MAX_PING_COUNT):

@@ -25,7 +25,7 @@ from expunge.format_versions import LEDGER_ENTRY_FORMAT
 from expunge.formats import TOMBSTONE_BYTES, ErasureStatus, LedgerEntry, LedgerErasure, LedgerHead
 from expunge.protocol import SubmitErasures
 
-MAX_ENTRY_TOMBSTONES = 200_000
+MAX_ENTRY_TOMBSTONES = 400_000
 MAX_ENTRY_ERASURES = 4000
 # About 200 MB. A refused list is sent again after a pause, in which the retrains start without it.
 MAX_QUEUED_TOMBSTONES = 6_000_000

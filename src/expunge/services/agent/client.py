@@ -10,12 +10,16 @@ from collections.abc import Callable, Collection
 from expunge.config import ProcessSettings
 from expunge.control.quorum.grantor import LeaseReply, RenewLease
 from expunge.errors import ExpungeError, RolledBackError, UnavailableError
+from expunge.formats import LedgerHead
 from expunge.protocol import Reply, Request
 from expunge.services.agent.protocol import FORWARDED_REQUEST_TYPES, ForwardRound, ProbeAgent
 from expunge.services.grantor.client import ROUND_TIMEOUT_SECONDS
 from expunge.services.identity import create_identity, describe_object_store
 from expunge.services.leader_client import PROBE_TIMEOUT_SECONDS as MIN_CALL_TIMEOUT_SECONDS
 from expunge.services.leader_client import RETRY_DELAY_SECONDS, LeaderClient
+from expunge.services.node_ledger import NodeLedger
+from expunge.storage.ledger.protocol import ReadShardEntries, ShardEntries
+from expunge.storage.quorum_view import open_quorum_view
 from expunge.transport.peer_table import get_address
 from expunge.transport.rpc import RpcPool
 
@@ -23,6 +27,7 @@ from expunge.transport.rpc import RpcPool
 LEADER_CHECK_SECONDS = 0.6
 ROUND_CHECK_SECONDS = 0.1
 PROBE_TIMEOUT_SECONDS = 0.3
+LEDGER_TIMEOUT_SECONDS = 10
 # An agent that has failed a probe gets the next after this time.
 PROBE_INTERVAL_SECONDS = 1
 
@@ -103,6 +108,24 @@ class AgentLeaderClient:
                         raise
                     await asyncio.sleep(RETRY_DELAY_SECONDS)
         return await self._direct.call(request, max(deadline - time.monotonic(), 0))
+
+
+class AgentLedger(NodeLedger):
+    """Reads a shard's tombstones over the agent's connections, so that no trainer connects to a ledger in a wave."""
+
+    def __init__(self, pool: RpcPool, settings: ProcessSettings, link: AgentLink) -> None:
+        super().__init__(pool, open_quorum_view(settings), settings.node)
+        self._link = link
+
+    async def read_shard_entries(self, after_sequence: int, head: LedgerHead, shard_index: int) -> ShardEntries:
+        if self._link.is_up():
+            try:
+                request = ReadShardEntries(after_sequence, head, shard_index)
+                return await self._link.call(request, LEDGER_TIMEOUT_SECONDS, LEADER_CHECK_SECONDS)
+            except UnavailableError:
+                if self._link.is_up():
+                    raise
+        return await super().read_shard_entries(after_sequence, head, shard_index)
 
 
 class AgentGrantorClient:

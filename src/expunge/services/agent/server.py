@@ -17,7 +17,9 @@ from expunge.services.agent.rounds import RoundBatcher
 from expunge.services.grantor.client import GrantorClient
 from expunge.services.identity import create_identity, describe_object_store
 from expunge.services.leader_client import LeaderClient
-from expunge.services.store.concurrency import run_until_stopped
+from expunge.services.store.concurrency import repeat_forever, run_until_stopped
+from expunge.storage.ledger.client import Ledger
+from expunge.storage.ledger.protocol import ReadShardEntries
 from expunge.storage.quorum_view import open_quorum_view
 from expunge.transport.rpc import Handler, RpcPool
 from expunge.transport.secrets_file import create_internal_pool, create_internal_server
@@ -27,12 +29,15 @@ MAX_PREDICTOR_BATCH_RATE = 2000
 MAX_TRAINER_BATCH_RATE = 8000
 # Each job makes the leader examine its trainer's whole batch again, so a node with more slots has several.
 MAX_BATCH_TRAINER_COUNT = 8
+# This replaces the connection to a ledger node that has restarted, before a wave needs it.
+LEDGER_PING_INTERVAL_SECONDS = 20
 
 
 class Agent:
     def __init__(self, settings: ProcessSettings, pool: RpcPool, tasks: asyncio.TaskGroup) -> None:
         self._identity = create_identity(settings), describe_object_store(settings)
         self._leader = LeaderClient(pool, settings)
+        self.ledger = Ledger(pool, open_quorum_view(settings))
         self._tasks = tasks
         self._trainer_batchers: list[PollBatcher] = []
         self._predictors = PollBatcher(self._leader, PollPredictors, MAX_PREDICTOR_BATCH_RATE, tasks)
@@ -49,6 +54,9 @@ class Agent:
             protocol.PollJobs: self._hold_job_poll,
             protocol.PollVersion: self._predictors.hold_version_poll,
             protocol.ReleasePredictor: self._release_predictor,
+            ReadShardEntries: lambda request: self.ledger.read_shard_entries(
+                request.after_sequence, request.head, request.shard_index
+            ),
             ForwardRound: self._rounds.forward_round,
             ProbeAgent: self._get_identity,
         }
@@ -73,11 +81,11 @@ class Agent:
 async def _serve_node(settings: ProcessSettings) -> None:
     node = settings.node
     async with create_internal_pool(settings) as pool, asyncio.TaskGroup() as tasks:
-        handlers = Agent(settings, pool, tasks).get_handlers()
-        server = create_internal_server(settings, handlers)
+        agent = Agent(settings, pool, tasks)
+        server = create_internal_server(settings, agent.get_handlers())
         try:
             await server.start(settings.get_listen_host(), node.get_port("agent"))
-            await asyncio.Event().wait()
+            await repeat_forever(agent.ledger.open_connections, LEDGER_PING_INTERVAL_SECONDS)
         finally:
             await server.close()
 

@@ -58,6 +58,7 @@ SET row_id = excluded.row_id, rank = excluded.rank, checksum = excluded.checksum
 WHERE NOT coalesce((rank, checksum) >= (excluded.rank, excluded.checksum), FALSE)
 """
 _SCRUB_ROW_COUNT = 100
+_SCRUB_BYTES_PER_SECOND = 500_000
 _DEFAULT_CHECKPOINT_PAGE_COUNT = 1000
 # Nearly a million ids. The checkpoint blocks the node for a quarter of a second on a disk of 125 MiB/s.
 _WAVE_CHECKPOINT_PAGE_COUNT = 8000
@@ -100,7 +101,7 @@ class LedgerDatabase:
         self._session_id = b""
         self._last_row_id = 0
         self._scrubbed_row_id = 0
-        self._wave_end_time = 0.0
+        self._next_scrub_time = self._wave_end_time = 0.0
 
     def _connect(self) -> sqlite3.Connection:
         create_directory(self.path.parent)
@@ -299,10 +300,13 @@ class LedgerDatabase:
         return [key for (key,) in self._connection.execute(query, values)]
 
     def scrub_rows(self) -> None:
-        """Verify the next few rows, and start again after the last."""
+        """Verify the next few rows, and start again after the last. A pause follows a large row."""
+        if time.monotonic() < self._next_scrub_time:
+            return
         query = f"{_SELECT_ITEMS} WHERE row_id > ? ORDER BY row_id"
         with contextlib.closing(self._connection.execute(query, (self._scrubbed_row_id,))) as rows:
             page = _create_page(rows, _SCRUB_ROW_COUNT)
+        self._next_scrub_time = time.monotonic() + sum(len(item.value) for item in page.items) / _SCRUB_BYTES_PER_SECOND
         last_key = page.items[-1].key if page.is_truncated else ""
         self._scrubbed_row_id = self._query_value("SELECT max(row_id) FROM items WHERE key = ?", last_key) or 0
 

@@ -14,8 +14,8 @@ from msgspec.structs import replace
 
 from expunge.errors import UnavailableError
 from expunge.formats import TOMBSTONE_BYTES, LedgerEntry, LedgerHead
-from expunge.storage.ledger.client import decode_ancestors
-from expunge.storage.ledger.protocol import LedgerItem, ReadEntries, ReadShardEntries, ShardEntries
+from expunge.storage.ledger.client import decode_ancestors, get_parent_head
+from expunge.storage.ledger.protocol import LedgerItem, ReadEntries, ReadShardEntries, ShardEntries, VerifyEntries
 
 # Reading, verifying and encrypting at this rate takes about half of the event loop.
 MAX_LARGE_BYTES_PER_SECOND = 200e6
@@ -72,6 +72,11 @@ class EntryReads:
             byte_count = sum(len(item.value) for item in items)
             self._next_large_read_time = start_time + byte_count / MAX_LARGE_BYTES_PER_SECOND
             return items
+
+    async def verify_entries(self, request: VerifyEntries) -> LedgerHead:
+        read = ReadEntries(request.after_sequence, request.head, True, request.quorum_generation)
+        items = await self._read_database(read)
+        return get_parent_head(items[-1]) if items else request.head
 
     async def read_shard_entries(self, request: ReadShardEntries) -> ShardEntries:
         head, entries, now = request.head, [], time.monotonic()

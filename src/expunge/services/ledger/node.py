@@ -7,6 +7,7 @@ any one peer may lack them, so it first merges as many peers as `control/quorum/
 import asyncio
 import contextlib
 import logging
+import random
 import time
 from collections.abc import Callable
 from functools import partial
@@ -24,22 +25,26 @@ from expunge.services.ledger.database import DamagedLedgerError, LedgerDatabase,
 from expunge.services.ledger.entry_reads import EntryReads
 from expunge.services.ledger.snapshot import SnapshotSource, download_snapshot
 from expunge.services.readiness import Readiness
-from expunge.storage.ledger.client import LOST_MAJORITY_KEY, MIN_RECOVERY_SECONDS, WATERMARK_KEY
+from expunge.storage.ledger.client import ENTRY_PREFIX, LOST_MAJORITY_KEY, MIN_RECOVERY_SECONDS, WATERMARK_KEY
 from expunge.storage.ledger.protocol import (
     ChangeCursor,
     ChangePage,
     CopyItems,
     GetLedgerReport,
     GetQuorum,
+    ItemHeader,
     LedgerItem,
     ListChanges,
+    ListMissingKeys,
     OpenSnapshot,
     ReadEntries,
     ReadItemRange,
     ReadItems,
     ReadShardEntries,
     ReadSnapshot,
+    VerifyEntries,
     WriteItems,
+    WriteLargeItem,
     create_item,
 )
 from expunge.storage.quorum_view import QuorumView
@@ -51,6 +56,7 @@ Result = TypeVar("Result")
 
 _PEER_TIMEOUT_SECONDS = 5
 _MERGE_INTERVAL_SECONDS = 0.5
+_ENTRY_COPY_DELAY_SECONDS = 0.5
 _CATCH_UP_INTERVAL_SECONDS = 0.05
 # Even a trusted disk waits this long for every peer before it accepts a majority.
 _CATCH_UP_GRACE_SECONDS = 0.5
@@ -89,6 +95,11 @@ class LedgerNode:
         database, is_open = self._database, self._is_open
         return {
             WriteItems: lambda request: self._answer_client(request, self._write_intact_items, request.items),
+            WriteLargeItem: lambda request: self._answer_client(
+                request, self._write_intact_items, [request.decompress_item()]
+            ),
+            ListMissingKeys: lambda request: self._answer_client(request, database.find_missing_keys, request.headers),
+            VerifyEntries: self._entry_reads.verify_entries,
             ReadItems: lambda request: self._answer_client(request, database.read_items, request.keys),
             ReadItemRange: lambda request: self._answer_client(request, database.read_range, request),
             ReadEntries: self._entry_reads.read_entries,
@@ -235,7 +246,7 @@ class LedgerNode:
             other_cursors = (database.get_position(), *database.peer_cursors.values())
             request = ListChanges(database.peer_cursors.get(peer.name, ChangeCursor()), other_cursors)
             changes = await self._call_peer(peer, request)
-            keys = self._call_database(database.find_missing_keys, changes.headers)
+            keys = await self._find_uncopied_keys(changes.headers)
             while keys:
                 page = await self._call_peer(peer, CopyItems(keys))
                 self._call_database(self._write_intact_items, page.items)
@@ -243,6 +254,15 @@ class LedgerNode:
             database.peer_cursors[peer.name] = changes.cursor
             if not changes.is_truncated:
                 return replace(changes, headers=[])
+
+    async def _find_uncopied_keys(self, headers: list[ItemHeader]) -> list[str]:
+        """A missing entry is usually on its way from the leader, and a copy of a large one would delay the next."""
+        keys = self._call_database(self._database.find_missing_keys, headers)
+        if not self._is_caught_up.is_set() or not any(key.startswith(ENTRY_PREFIX) for key in keys):
+            return keys
+        # The peers' tasks wait for different times, so that only the first copies it.
+        await asyncio.sleep(_ENTRY_COPY_DELAY_SECONDS * random.uniform(1, 2))
+        return self._call_database(self._database.find_missing_keys, headers)
 
     def _list_changes(self, request: ListChanges) -> ChangePage:
         generation, is_caught_up = self._view.get_quorum().generation, self._is_caught_up.is_set()
@@ -260,7 +280,7 @@ class LedgerNode:
 
     async def _answer_client(
         self,
-        request: WriteItems | ReadItems | ReadItemRange | ReadEntries,
+        request: WriteItems | WriteLargeItem | ListMissingKeys | ReadItems | ReadItemRange | ReadEntries,
         function: Callable[[Any], Result],
         argument: object,
     ) -> Result:

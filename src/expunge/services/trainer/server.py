@@ -31,11 +31,10 @@ from expunge.protocol import (
     Request,
     is_worker_name,
 )
-from expunge.services.agent.client import AgentLeaderClient
+from expunge.services.agent.client import AgentLeaderClient, AgentLedger, AgentLink
 from expunge.services.ensemble_models import load_ensemble_model, select_built_in_specification
 from expunge.services.identity import create_identity
 from expunge.services.leader_client import LeaderCaller
-from expunge.services.node_ledger import NodeLedger
 from expunge.services.object_access import BlockingObjectAccess, LocalObjectAccess
 from expunge.services.plug_ins.process import PlugInError
 from expunge.services.tombstone_follower import TombstoneFollower
@@ -47,7 +46,6 @@ from expunge.storage.objects.backends import open_object_store
 from expunge.storage.objects.interface import ObjectStore
 from expunge.storage.objects.io_classes import IoClass
 from expunge.storage.objects.local_objects import LocalObjects
-from expunge.storage.quorum_view import open_quorum_view
 from expunge.training.audit_tombstones import AuditTombstones
 from expunge.training.batch_reader import BatchIndexCache
 from expunge.training.compilation import compile_kernels
@@ -355,11 +353,12 @@ async def run_trainer(settings: ProcessSettings, stop: asyncio.Event) -> None:
     await asyncio.to_thread(compile_kernels, select_built_in_specification(settings.config.get_specification()))
     pool = create_internal_pool(settings)
     object_store = open_object_store(settings, pool)
-    ledger = NodeLedger(pool, open_quorum_view(settings), settings.node)
+    link = AgentLink(pool, settings)
+    ledger = AgentLedger(pool, settings, link)
     audit_ledger = AuditLedger(ledger)
     follower = TombstoneFollower(ledger, bytes.fromhex(settings.secrets.tombstone_key), settings.node_directory)
     try:
-        leader = AgentLeaderClient(pool, settings)
+        leader = AgentLeaderClient(pool, settings, link)
         # On a new node of an old cluster this takes minutes, during which a job would time out.
         waits = [asyncio.create_task(follower.catch_up(leader)), asyncio.create_task(stop.wait())]
         finished, pending = await asyncio.wait(waits, return_when=asyncio.FIRST_COMPLETED)

@@ -9,7 +9,7 @@ from msgspec import msgpack
 
 from expunge.errors import UnavailableError
 from expunge.formats import LedgerHead
-from expunge.storage.ledger.client import Ledger, get_parent_head
+from expunge.storage.ledger.client import Ledger
 from expunge.storage.ledger.protocol import create_item
 
 VERIFIED_SEQUENCE_KEY = "chain-verified"
@@ -26,7 +26,7 @@ async def find_missing_entry(ledger: Ledger, head: LedgerHead, commit_number: in
     expected_head = head
     while expected_head.sequence > verified_sequence:
         try:
-            expected_head = get_parent_head((await ledger.read_ancestors(verified_sequence, expected_head))[-1])
+            expected_head = await ledger.verify_ancestors(verified_sequence, expected_head)
         except UnavailableError:
             if await ledger.has_entry(expected_head):
                 raise

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from expunge.config import NodeConfig, Quorum
 from expunge.control.quorum.changes import compute_majority_size
+from expunge.control.state.entities import MAX_SMALL_ENTRY_BYTES
 from expunge.data.tombstones.sealing import HistoryCipher
 from expunge.errors import QuorumChangedError, UnavailableError
 from expunge.formats import (
@@ -32,19 +33,23 @@ from expunge.storage.ledger.protocol import (
     VERSION_PREFIX,
     GetQuorum,
     LedgerItem,
+    ListMissingKeys,
     ReadEntries,
     ReadItemRange,
     ReadItems,
     ReadShardEntries,
     ShardEntries,
+    VerifyEntries,
     WriteItems,
+    WriteLargeItem,
     create_item,
+    create_large_write,
     get_prefix_end,
 )
 from expunge.storage.objects.interface import compute_digest
 from expunge.storage.quorum_view import QuorumView
 from expunge.transport.quorum import QuorumError, gather_quorum
-from expunge.transport.rpc import RpcPool
+from expunge.transport.rpc import Ping, RpcPool
 
 Result = TypeVar("Result")
 
@@ -294,13 +299,35 @@ class Ledger:
         disk affects only one of the two rounds.
         """
         loop = asyncio.get_running_loop()
-        for _ in range(2):
-            start_time = loop.time()
-            await self._call_members(
-                lambda member: member.call(WriteItems(items)), "majority", self._track_background_write
-            )
-            if loop.time() - start_time < MIN_RECOVERY_SECONDS:
-                return
+        request: WriteItems | WriteLargeItem = WriteItems(items)
+        if len(items) == 1 and len(items[0].value) > MAX_SMALL_ENTRY_BYTES:
+            request = await asyncio.to_thread(create_large_write, items[0])
+
+        async def repeat_write(member: _MemberConnection) -> None:
+            if isinstance(request, WriteLargeItem):
+                missing_keys = await member.call(ListMissingKeys([request.header]))
+                if not missing_keys:
+                    return
+            await member.call(request)
+
+        start_time = loop.time()
+        await self._call_members(lambda member: member.call(request), "majority", self._track_background_write)
+        if loop.time() - start_time >= MIN_RECOVERY_SECONDS:
+            await self._call_members(repeat_write, "majority", self._track_background_write)
+
+    async def verify_ancestors(self, after_sequence: int, head: LedgerHead) -> LedgerHead:
+        """Like `read_ancestors`, but return only the parent of the page's oldest entry."""
+
+        async def verify_node(member: _MemberConnection) -> LedgerHead:
+            if (parent := await member.call(VerifyEntries(after_sequence, head))) == head:
+                raise UnavailableError(f"{member.node.name} lacks the ledger entry with sequence={head.sequence}")
+            return parent
+
+        return await self._read_one_member(verify_node)
+
+    async def open_connections(self) -> None:
+        """Connect to each member, so that the calls of a wave need no TLS handshake."""
+        await self._pool.call_nodes(self._view.get_quorum().members, "ledger", Ping(), _TIMEOUT_SECONDS)
 
     async def read_ancestors(self, after_sequence: int, head: LedgerHead) -> list[LedgerItem]:
         """Return one non-empty page of the chain, in descending order from `head`."""

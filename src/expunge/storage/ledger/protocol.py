@@ -21,6 +21,7 @@ MAX_PAGE_ITEMS = 1000
 MAX_PAGE_BYTES = 4 * 1024**2
 VERSION_PREFIX = "version/"
 RETAINED_VERSION_COUNT = 102_400
+_CODEC = "zstd"
 
 
 def get_prefix_end(prefix: str) -> str:
@@ -76,6 +77,41 @@ class WriteItems(Request[None], frozen=True):
     quorum_generation: int | None = None
 
 
+class ItemHeader(Message, frozen=True):
+    key: str
+    rank: int
+    checksum: bytes
+
+
+class WriteLargeItem(BulkRequest[None], frozen=True):
+    """Like WriteItems. Half of a wave's entry is zeros, so the value is compressed."""
+
+    header: ItemHeader
+    size: int
+    quorum_generation: int | None
+    compressed_value: memoryview
+
+    def decompress_item(self) -> LedgerItem:
+        import pyarrow as pa
+
+        value = pa.decompress(self.compressed_value, self.size, _CODEC, asbytes=True)
+        return LedgerItem(self.header.key, self.header.rank, self.header.checksum, value)
+
+
+def create_large_write(item: LedgerItem) -> WriteLargeItem:
+    import pyarrow as pa  # Most commands that read the ledger need no Arrow.
+
+    data = memoryview(pa.compress(item.value, _CODEC)).cast("B")
+    return WriteLargeItem(ItemHeader(item.key, item.rank, item.checksum), len(item.value), None, data)
+
+
+class ListMissingKeys(BulkRequest[list[str]], frozen=True):
+    """Return the keys of the `headers` whose write would change the node. It follows earlier large writes."""
+
+    headers: list[ItemHeader]
+    quorum_generation: int | None = None
+
+
 class ReadItems(BulkRequest[ItemPage], frozen=True):
     """Return the items that exist, in the order of `keys`."""
 
@@ -104,6 +140,14 @@ class ReadEntries(BulkRead[list[LedgerItem]], frozen=True):
     quorum_generation: int | None = None
 
 
+class VerifyEntries(BulkRead[LedgerHead], frozen=True):
+    """Read a page as ReadEntries does, and return the parent of its oldest entry, or `head` if it is empty."""
+
+    after_sequence: int
+    head: LedgerHead
+    quorum_generation: int | None = None
+
+
 class ShardEntries(Message, frozen=True):
     # The entry of the chain at `after_sequence`.
     parent: LedgerHead
@@ -111,7 +155,7 @@ class ShardEntries(Message, frozen=True):
     entries: list[LedgerEntry]
 
 
-class ReadShardEntries(BulkRead[ShardEntries], frozen=True):
+class ReadShardEntries(Request[ShardEntries], frozen=True):
     """Return what the chain after `after_sequence` through `head` lists for a shard of the default ensemble."""
 
     after_sequence: int
@@ -139,12 +183,6 @@ class ChangeCursor(Message, frozen=True):
 
     session_id: bytes = b""
     row_id: int = 0
-
-
-class ItemHeader(Message, frozen=True):
-    key: str
-    rank: int
-    checksum: bytes
 
 
 class ChangePage(Message, frozen=True):
