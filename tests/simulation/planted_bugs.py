@@ -30,7 +30,7 @@ start_iteration = Leader._start_iteration
 write_watermark = Leader._write_watermark
 sweep_objects = Sweeper.sweep
 merge_entries = history.merge_entries
-advance_filtered_sequence = IngestTracker._advance_filtered_sequence
+advance_filtered_sequences = IngestTracker._advance_filtered_sequences
 advance_erasures = PurgeTracker.advance_erasures
 add_pin = PurgeTracker.add_pin
 select_erased_users = Trainer.select_erased_users
@@ -129,8 +129,8 @@ PLANTED_BUGS = (
         "purge_ignores_users_of_batches": PlantedBug(
             "P8",
             IngestTracker,
-            "_advance_filtered_sequence",
-            lambda tracker, batch, _: advance_filtered_sequence(tracker, batch, frozenset()),
+            "_advance_filtered_sequences",
+            lambda tracker, batches, _: advance_filtered_sequences(tracker, batches, frozenset()),
         ),
         "acknowledgment_ignores_archive": PlantedBug(
             "P2", ArchiveProgress, "delays_acknowledgment", lambda *arguments: False

@@ -173,7 +173,7 @@ class IngestTracker:
             self._batch_prefixes[batch] = _decode_prefixes(request.user_prefixes, USER_PREFIX_BYTES)
             self._prefix_count += len(self._batch_prefixes[batch])
             for erased_prefixes in attempt.erased_prefixes:
-                self._advance_filtered_sequence(batch, erased_prefixes)
+                self._advance_filtered_sequences([batch], erased_prefixes)
         return shards
 
     def admit_entry(self, entry: LedgerEntry) -> None:
@@ -186,16 +186,17 @@ class IngestTracker:
             erased_prefixes = _decode_prefixes(b"".join(item.tombstones for item in entry.erasures), TOMBSTONE_BYTES)
         for attempt in self.attempts.values():
             attempt.erased_prefixes.append(erased_prefixes)
-        for batch in list(self._batch_prefixes):
-            self._advance_filtered_sequence(batch, erased_prefixes)
+        self._advance_filtered_sequences(list(self._batch_prefixes), erased_prefixes)
 
-    def _advance_filtered_sequence(self, batch: UncompactedBatch, erased_prefixes: frozenset[int] | None) -> None:
-        """`erased_prefixes` are those of the entry after the batch's `filtered_sequence`."""
-        prefixes = self._batch_prefixes.get(batch)
-        if prefixes is not None and erased_prefixes is not None and prefixes.isdisjoint(erased_prefixes):
-            batch.record.filtered_sequence += 1
-        else:
-            self._forget_prefixes(batch)
+    def _advance_filtered_sequences(
+        self, batches: list[UncompactedBatch], erased_prefixes: frozenset[int] | None
+    ) -> None:
+        """`erased_prefixes` are those of the entry after the `filtered_sequence` of each of `batches`."""
+        for batch, prefixes in zip(batches, map(self._batch_prefixes.get, batches), strict=True):
+            if prefixes is not None and erased_prefixes is not None and prefixes.isdisjoint(erased_prefixes):
+                batch.record.filtered_sequence += 1
+            else:
+                self._forget_prefixes(batch)
 
     def _forget_prefixes(self, batch: UncompactedBatch) -> None:
         self._prefix_count -= len(self._batch_prefixes.pop(batch, ()))

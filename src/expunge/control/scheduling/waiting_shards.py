@@ -81,7 +81,7 @@ class WaitingShards:
         The keys of `node_loads` are the nodes with a free slot. Those with a lower value get their own shards first.
         """
         first = self._entries[self._priorities[0].shard_index]
-        if node_loads.get(first.home_name) == 0:
+        if 0 in map(node_loads.get, (first.home_name,) if first.home_name else first.owner_names):
             priority: JobPriority | None = first.priority
         elif (
             now < first.queue_time + MAX_YIELD_SECONDS
