@@ -24,7 +24,9 @@ pages. None did, because each is taken over the stored bytes.
 - **Configuration tables refuse unknown keys,** and a node stores its whole configuration. So any new key would have prevented a rollback, and old workers could not have enrolled. Omitting default
   values from the encoding was rejected: `up` resumes from the stored file, and a value that equals today's default would then follow a later one. The two readers drop unknown keys instead.
 - **A leader of the old release answered `finalize-upgrade` with success,** since the version was already its highest. It now judges by the highest version that any process reports.
+- **The test had no worker, and so missed three digests of whole structs.** An independent run found that a worker exited during the upgrade, because its relay token was derived from the encoded
+  `ClusterIdentity`. A search then found the digests of voter sets and of the node list, whose mismatch would only have cost bytes. All three now cover named fields, and the test has a worker.
 
 ## Not covered
 
-Real pairs of releases, since none exists yet. A later release must add its predecessor to `tests/compatibility/test_upgrade.py`, as a rolling upgrade. Workers are not restarted in the test.
+Real pairs of releases, since none exists yet. A later release must add its predecessor to `tests/compatibility/test_upgrade.py`, as a rolling upgrade.

@@ -12,6 +12,7 @@ from tests.support.machines import NODE_NAMES, REPOSITORY_DIRECTORY, MachineClus
 from tests.support.system import SHARD_COUNT, create_records
 from tests.support.traffic import run_checked_traffic
 from tests.support.waiting import WAIT_SECONDS, wait_until
+from tests.support.workers import run_worker
 
 RECORDS = create_records(60)
 
@@ -40,7 +41,12 @@ def test_upgrade_can_be_rolled_back_until_it_is_finalized_and_no_request_fails(t
         client.ingest(RECORDS)
         client.wait_until_settled(WAIT_SECONDS)
         assert client.finalize_upgrade() == MAX_CLUSTER_VERSION
-        with run_checked_traffic(cluster, RECORDS):
+        environment = {
+            "EXPUNGE_GATEWAY_URLS": ",".join(map(cluster.get_url, NODE_NAMES)),
+            "EXPUNGE_TOKEN": cluster.secrets.token,
+            "EXPUNGE_CA_FILE": str(cluster.ca_file),
+        }
+        with run_checked_traffic(cluster, RECORDS), run_worker(tmp_path / "worker", environment, "--slots=1") as worker:
             restart_nodes(cluster, client, next_directory, "ab")
             assert "upgrade_in_progress" in list_problem_codes(client)
             with pytest.raises(ConflictError, match="c still run"):
@@ -53,6 +59,11 @@ def test_upgrade_can_be_rolled_back_until_it_is_finalized_and_no_request_fails(t
             wait_until(lambda: not list_problem_codes(client))
 
             restart_nodes(cluster, client, next_directory, NODE_NAMES)
+            wait_until(lambda: client.get_status().workers)
+            with pytest.raises(ConflictError, match=r"worker:.* still run"):
+                client.finalize_upgrade()
+            worker.terminate()
+            assert worker.wait(WAIT_SECONDS) == 0
             wait_until(lambda: list_problem_codes(client) == ["upgrade_unfinalized"])
             assert client.finalize_upgrade() == client.get_status().cluster_version == MAX_CLUSTER_VERSION + 1
             wait_until(lambda: get_ingest_count(client) > 0)
@@ -61,11 +72,6 @@ def test_upgrade_can_be_rolled_back_until_it_is_finalized_and_no_request_fails(t
         assert all(client.audit_shard(index).is_match for index in range(SHARD_COUNT))
 
         # The earlier release is refused as a worker, by the peers of an empty disk, and by its own disk.
-        environment = {
-            "EXPUNGE_GATEWAY_URLS": cluster.get_url("b"),
-            "EXPUNGE_TOKEN": cluster.secrets.token,
-            "EXPUNGE_CA_FILE": str(cluster.ca_file),
-        }
         results = [run_expunge("worker", "--slots", 1, environment=environment)]
         cluster.stop_node("a")
         shutil.rmtree(cluster.get_data_directory("a"))

@@ -13,10 +13,9 @@ from typing import Generic, TypeVar
 import msgspec
 from msgspec.structs import replace
 
-from expunge.config import NodeConfig
 from expunge.errors import InvariantError
 from expunge.formats import ObjectReference, VoterPage
-from expunge.protocol import PageDelta, SweepDelta, SweepView, VersionUpdate
+from expunge.protocol import PageDelta, PlacedNode, SweepDelta, SweepView, VersionUpdate
 
 Value = TypeVar("Value")
 Delta = TypeVar("Delta")
@@ -53,8 +52,9 @@ def compute_list_digest(data: bytes) -> bytes:
     return hashlib.blake2b(data, digest_size=16).digest()
 
 
-def compute_nodes_digest(nodes: Sequence[NodeConfig]) -> bytes:
-    return compute_list_digest(msgspec.msgpack.encode(nodes))
+def compute_nodes_digest(nodes: Sequence[PlacedNode]) -> bytes:
+    values = [(node.name, node.host, node.base_port, node.zone, node.owned_shards) for node in nodes]
+    return compute_list_digest(msgspec.msgpack.encode(values))
 
 
 def create_view_delta(base: SweepView, view: SweepView) -> SweepView:

@@ -49,7 +49,8 @@ NO_VOTERS = NamedVoters(frozenset(), b"", 0)
 
 
 def _add_hashes(voters: VoterSet) -> int:
-    return sum(int.from_bytes(blake3(msgpack.encode(voter)).digest()) for voter in voters)
+    values = ((item.reference.key, item.reference.digest, item.reference.node, item.checksum) for item in voters)
+    return sum(int.from_bytes(blake3(msgpack.encode(value)).digest()) for value in values)
 
 
 def _encode_digest(total: int) -> bytes:

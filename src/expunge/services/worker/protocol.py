@@ -63,7 +63,8 @@ def check_worker_protocol(cluster_version: int, worker_version: int) -> None:
 
 def compute_relay_salt(identity: ClusterIdentity, cluster_id: str) -> str:
     """A worker outlives restarts of its cluster. If that returns with another id, model or key, its salt differs."""
-    return hashlib.sha256(msgspec.json.encode([identity, cluster_id], order="sorted")).hexdigest()
+    values = [identity.specification, identity.model_version, identity.key_fingerprint, cluster_id]
+    return hashlib.sha256(msgspec.json.encode(values, order="sorted")).hexdigest()
 
 
 def derive_relay_token(token: str, relay_salt: str) -> str:
