@@ -62,6 +62,7 @@ before the split into subpackages.
 - [Membership, and disks that leave](decisions/membership.md)
 - [Zones](decisions/zones.md)
 - [Draining and automatic replacement](decisions/automatic-replacement.md)
+- [Long leases for remote workers](decisions/long-leases.md)
 - [Rolling upgrades](decisions/rolling-upgrades.md)
 - [The stored placement](decisions/stored-placement.md)
 - [Joining by seeds](decisions/seed-discovery.md)

@@ -203,6 +203,13 @@ class ServingConfig(Section, frozen=True):
     # opens a port, and a request costs several times what it does over HTTP (journal/decisions/grpc.md). Turn it on
     # where the clients speak only gRPC.
     grpc: bool = False
+    # The lease of the predictors of `expunge worker --long-lease`, which then answer requests with a version token for
+    # this long while they are cut off. It is off because acknowledgments wait as long, as do restarted grantors,
+    # changes of the quorum and replacements (journal/decisions/long-leases.md). Turn it on for remote workers.
+    long_lease_seconds: NonNegativeSeconds = 0
+
+    def get_max_lease_seconds(self) -> float:
+        return max(self.lease_seconds, self.long_lease_seconds)
 
 
 class TrainingConfig(Section, frozen=True):

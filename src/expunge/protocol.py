@@ -300,6 +300,8 @@ class GrantorUpdate(Message, frozen=True):
     cluster_id: bytes = b""
     # The time since the start of a pause of the controller, if it has not checked for a replacement since.
     unchecked_seconds: float = 0
+    # The leader's setting, once the ledger archive has it. No grantor exceeds it, so a replacement waits long enough.
+    long_lease_seconds: float = 0
 
 
 class PollGrantor(Request[GrantorUpdate], frozen=True):

@@ -145,7 +145,8 @@ class Checker:
 
     def record_queued_erasures(self, statuses):
         """A client has been told that the erasures are durable. A lease from before that may still run (A8)."""
-        lease_end_time = self._world.time + max(self._cluster.lease_settings) * max(CLOCK_RATES)
+        lease_seconds = max(*self._cluster.lease_settings, self._cluster.config.serving.long_lease_seconds)
+        lease_end_time = self._world.time + lease_seconds * max(CLOCK_RATES)
         for status in statuses:
             if status.id in self._deadlines:
                 deadline = status.received_at - UNIX_START_SECONDS + self._cluster.config.erasure.deadline_seconds

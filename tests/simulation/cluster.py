@@ -29,6 +29,9 @@ from tests.simulation.trainer import Trainer, Worker
 DEADLINE_SECONDS = 10
 # The seeds from this one to those with ensembles have only restarts of grantors, changes of the quorum and upgrades.
 FIRST_GRANTOR_SEED = 500_000
+# In these seeds, the first predictor asks for a long lease. The odd ones have the faults of the grantors' seeds.
+LONG_LEASE_SEEDS = range(400_000, FIRST_GRANTOR_SEED)
+LONG_LEASE_SECONDS = 4
 PROCESS_TYPES = {
     "ledger": LedgerProcess,
     "controller": Controller,
@@ -42,7 +45,7 @@ PROCESS_TYPES = {
 
 
 class Cluster:
-    def __init__(self, world, is_grantor_seed=False):
+    def __init__(self, world, is_grantor_seed=False, long_lease_seconds=0):
         self.world, self.is_grantor_seed = world, is_grantor_seed
         random = world.random
         counts = {"controller": 2, "store": 3, "trainer": random.randint(1, 3), "gateway": 2}
@@ -61,7 +64,7 @@ class Cluster:
         self.config = Config(
             EnsembleConfig(shard_count=random.randint(2, 6)),
             erasure=ErasureConfig(deadline_seconds=DEADLINE_SECONDS, min_voting_share=random.choice([0.25, 0.5, 0.75])),
-            serving=ServingConfig(lease_seconds=random.choice([0.8, 1.2])),
+            serving=ServingConfig(lease_seconds=random.choice([0.8, 1.2]), long_lease_seconds=long_lease_seconds),
             cluster=ClusterConfig(tuple(NodeConfig(name) for name in self.names["store"])),
         )
         self.quorum = Quorum(1, tuple(NodeConfig(name) for name in self.names["grantor"][:3]))

@@ -15,7 +15,10 @@ class GrantorProcess(Process):
     def __init__(self, cluster, name):
         super().__init__(cluster.world, name)
         self.cluster = cluster
-        self.grantor = Grantor(name, cluster.choose_lease_seconds(), self.read_clock())
+        long_seconds = cluster.config.serving.long_lease_seconds
+        # A grantor may restart without the setting.
+        long_seconds *= not long_seconds or self.random.random() < 0.8
+        self.grantor = Grantor(name, cluster.choose_lease_seconds(), self.read_clock(), long_seconds)
         self.grantor.cluster = cluster  # Only planted bugs read this.
         # The committed version at the last initialization or new generation, which it requires whoever can load it.
         self.forced_version = 0

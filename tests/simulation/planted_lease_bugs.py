@@ -17,7 +17,7 @@ from expunge.formats import VERSION_KEY, VersionHeader
 from expunge.migrations.old_control_states import OLD_REGISTRATION_KEY_RANGE
 from expunge.protocol import GrantorUpdate
 from expunge.storage.metadata.commit_log import CommitLog
-from tests.simulation.cluster import FIRST_GRANTOR_SEED
+from tests.simulation.cluster import FIRST_GRANTOR_SEED, LONG_LEASE_SEEDS
 
 apply_update = Grantor.apply_update
 compute_enforced_version = Grantor.compute_enforced_version
@@ -45,6 +45,14 @@ def initialize_by_waiting(self, poll, sent_time, update, now):
     apply_update(self, poll, sent_time, update, now)
     if not is_initialized:
         self.min_version = update.min_version
+
+
+def ignore_long_lease(self, poll, sent_time, update, now):
+    """A restarted grantor waits for the ordinary lease only."""
+    apply_update(self, poll, sent_time, update, now)
+    if self.update is not None:
+        ordinary_seconds = grantor.compute_retention_seconds(max(self.cluster.lease_settings))
+        self._recovery_time = self._start_time + ordinary_seconds
 
 
 def initialize_from_peers(self, poll, sent_time, update, now):
@@ -138,6 +146,9 @@ _BUGS = {
         "P2 I6", Grantor, "compute_enforced_version", report_before_old_grants_expire
     ),
     "grantor_forgets_longer_lease": PlantedBug("P2 I6", Grantor, "apply_update", forget_longer_lease),
+    "restart_ignores_long_lease": PlantedBug(
+        "P2 I6", Grantor, "apply_update", ignore_long_lease, first_seed=LONG_LEASE_SEEDS.start
+    ),
     "report_ignores_grants": PlantedBug("P2 I6", Grantor, "compute_enforced_version", lambda self, _: self.min_version),
     "grant_below_min_version": PlantedBug(
         "P2 I6",

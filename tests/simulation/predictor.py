@@ -33,7 +33,7 @@ class WaitingRequest:
 class Predictor(LeaderCaller):
     def __init__(self, cluster, name):
         super().__init__(cluster, name)
-        self.lease = Lease(self.create_id(), cluster.config.serving.lease_seconds)
+        self.lease = Lease(self.create_id(), cluster.config.serving.lease_seconds, is_long=name.endswith("-0"))
         self._max_load_seconds = self.random.choice([0.02, 0.1, SLOW_LOAD_SECONDS])
         self.is_slow = self._max_load_seconds == SLOW_LOAD_SECONDS
         self.start_time = self.world.time
@@ -67,6 +67,7 @@ class Predictor(LeaderCaller):
         lease, now, requests, self._requests = self.lease, self.read_clock(), self._requests, []
         for request in requests:
             if lease.can_answer(request.min_version, request.arrival_round_number, now):
+                self.checker.counters["answer under a long lease"] += lease.expires_at > now + 2 * lease.lease_seconds
                 request.send_reply(lease.applied_version)
             elif lease.is_held(now) and self.world.time < request.arrival_time + REQUEST_TIMEOUT_SECONDS:
                 self._requests.append(request)

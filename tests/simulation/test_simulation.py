@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 from tests.simulation.checker import ViolationError
-from tests.simulation.cluster import FIRST_GRANTOR_SEED
+from tests.simulation.cluster import FIRST_GRANTOR_SEED, LONG_LEASE_SEEDS
 from tests.simulation.ensembles import FIRST_ENSEMBLE_SEED
 from tests.simulation.planted_bugs import PLANTED_BUGS
 from tests.simulation.run import measure_seed
@@ -67,6 +67,13 @@ def test_promises_hold_while_grantors_restart_and_the_quorum_changes():
     for seed in range(FIRST_GRANTOR_SEED, FIRST_GRANTOR_SEED + GRANTOR_SEED_COUNT):
         counters += run_seed(seed).checker.counters
     assert counters.keys() >= {"quorum change", "takeover", "upgrade"}
+
+
+def test_promises_hold_with_a_long_lease():
+    counters = Counter()
+    for seed in LONG_LEASE_SEEDS[:40]:
+        counters += run_seed(seed).checker.counters
+    assert counters.keys() >= {"answer under a long lease", "quorum change", "takeover"}
 
 
 def test_promises_hold_while_ensembles_are_created_promoted_and_deleted():

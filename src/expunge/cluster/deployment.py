@@ -19,7 +19,7 @@ from expunge.cluster.credentials import generate_secrets, read_secrets, write_se
 from expunge.cluster.defaults import fill_omitted_keys, list_omitted_keys
 from expunge.cluster.files import read_versioned_json, write_private_file
 from expunge.cluster.resource_limits import compute_default_slot_count, count_usable_memory_bytes
-from expunge.cluster.validation import check_cluster_config, check_plaintext_hosts
+from expunge.cluster.validation import check_cluster_config, check_long_lease, check_plaintext_hosts
 from expunge.config import (
     DEFAULT_BASE_PORT,
     DEFAULT_CLUSTER_ID,
@@ -527,6 +527,7 @@ def _complete_deployment(deployment: Deployment, config_path: Path | None, store
 
 def _check_deployment(deployment: Deployment, stored: StoredCluster | None) -> Deployment:
     check_cluster_config(deployment.config.cluster)
+    check_long_lease(deployment.config)
     if stored is None:
         check_json_values(deployment.config.model.options, "model.options")
         return deployment

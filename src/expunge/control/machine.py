@@ -93,7 +93,7 @@ class ControlMachine:
         self.predictors = PredictorRegistry()
         predictor_count = len(config.cluster.nodes) * config.serving.processes_per_node if quorum else 0
         self.activation = VersionActivator(self.predictors, predictor_count, now)
-        self.grantors = GrantorTracker(self.write_batch, stored, quorum, config.serving.lease_seconds)
+        self.grantors = GrantorTracker(self.write_batch, stored, quorum, config.serving)
         self.membership = Membership(self.write_batch, stored, config.cluster, now)
         self.membership.apply_catalog(self.shards.catalog)
         self.replaced_volumes = ReplacedVolumeTracker(self.write_batch, stored, self.membership)

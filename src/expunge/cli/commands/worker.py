@@ -42,6 +42,7 @@ def run_worker(
     predictors: int = 0,
     host: str | None = None,
     port: int = 0,
+    long_lease: bool = False,
     connection: ConnectionOptions = DEFAULT_CONNECTION,
     json: bool = False,
 ) -> None:
@@ -64,6 +65,9 @@ def run_worker(
         The address or name at which clients reach the predictors. The default is the address that reaches the gateway.
     port
         The port of the predictors. The default is any free one.
+    long_lease
+        Keep answering requests with a version token for the cluster's long_lease_seconds while cut off. Acknowledgments
+        wait as long.
     json
         Print the result as JSON.
     """
@@ -90,7 +94,11 @@ def run_worker(
         from expunge.cluster.worker_supervisor import WorkerSupervisor, create_worker_settings
 
         training = replace(enrollment.config.training, devices=device, threads_per_slot=threads)
-        enrollment = replace(enrollment, config=replace(enrollment.config, training=training))
+        serving = enrollment.config.serving
+        if long_lease and not (predictors and serving.long_lease_seconds):
+            raise InvalidInputError("--long-lease needs --predictors, and [serving] long_lease_seconds on the nodes")
+        serving = serving if long_lease else replace(serving, long_lease_seconds=0)
+        enrollment = replace(enrollment, config=replace(enrollment.config, training=training, serving=serving))
         directory = resources.enter_context(tempfile.TemporaryDirectory(prefix="expunge-worker-"))
         settings = create_worker_settings(enrollment, Path(directory), host or "", port)
         url = settings.config.cluster.get_url(settings.node, "predictor") if predictors else None

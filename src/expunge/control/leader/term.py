@@ -446,7 +446,11 @@ class Leader:
         polls, self._serving_polls = self._serving_polls, []
         for poll in polls:
             is_expired = now >= poll.arrival_time + POLL_SECONDS
-            if (update := machine.grantors.answer_poll(poll.request, poll.arrival_time, is_expired)) is None:
+            # A term's first write to the archive includes its claim.
+            update = machine.grantors.answer_poll(
+                poll.request, poll.arrival_time, is_expired, machine.archive.version > 0
+            )
+            if update is None:
                 self._serving_polls.append(poll)
             else:
                 self._commands.append(SendReply(poll.caller, update))

@@ -46,6 +46,8 @@ class RenewLease(Request[LeaseReply], frozen=True):
     confirmed_version: int
     # The applied version, or a higher one that the predictor applies once a majority has answered.
     proposed_version: int
+    # The predictor asks for `[serving] long_lease_seconds`.
+    is_long: bool = False
 
 
 @dataclass(slots=True)
@@ -55,10 +57,11 @@ class _Grant:
 
 
 class Grantor:
-    def __init__(self, node_name: str, lease_seconds: float, now: float) -> None:
+    def __init__(self, node_name: str, lease_seconds: float, now: float, long_lease_seconds: float = 0) -> None:
         """`now` is after this process has bound its port, so its predecessor can no longer grant a lease."""
         self._node_name = node_name
         self._lease_seconds = lease_seconds
+        self._max_lease_seconds = max(lease_seconds, long_lease_seconds)
         self._reset_state(now)
 
     def _reset_state(self, now: float) -> None:
@@ -77,12 +80,12 @@ class Grantor:
     def create_poll(self, now: float) -> PollGrantor:
         update, has_recovered = self.update, now >= self._recovery_time
         # The leader records `lease_seconds` from a linearizable poll.
-        has_new_setting = update is not None and has_recovered and update.max_lease_seconds != self._lease_seconds
+        has_new_setting = update is not None and has_recovered and update.max_lease_seconds != self._max_lease_seconds
         return PollGrantor(
             self._node_name,
             self.create_report(now),
             is_linearizable=self._needs_current_leader or has_new_setting,
-            lease_seconds=self._lease_seconds,
+            lease_seconds=self._max_lease_seconds,
             has_recovered=has_recovered,
             known_min_version=update.min_version if update else 0,
         )
@@ -117,7 +120,7 @@ class Grantor:
         if self.update is None:
             if not poll.is_linearizable or sent_time < self._start_time:
                 return
-            max_lease_seconds = max(update.max_lease_seconds, self._lease_seconds)
+            max_lease_seconds = max(update.max_lease_seconds, self._max_lease_seconds)
             self._recovery_time = self._start_time + compute_retention_seconds(max_lease_seconds)
         if self.requires_committed_version(update):
             self.raise_versions(update.committed_version)
@@ -174,7 +177,8 @@ class Grantor:
             )
         self.max_version = max(self.max_version, request.proposed_version)
         # A shorter rest would probably end before the check does, and a predictor would resume only to stop again.
-        max_seconds = self._lease_seconds - unchecked_seconds if unchecked_seconds <= self._lease_seconds / 2 else 0
+        is_checked = unchecked_seconds <= self._lease_seconds / 2
+        max_seconds = self._get_lease_seconds(request) - unchecked_seconds if is_checked else 0
         granted_seconds = min(self.compute_granted_seconds(request, now), max_seconds)
         if granted_seconds:
             if grant is None:
@@ -195,4 +199,8 @@ class Grantor:
     def compute_granted_seconds(self, request: RenewLease, now: float) -> float:
         if request.confirmed_version < self.min_version:
             return 0
-        return max(0, min(self._lease_seconds, self._countdown_end_time - now))
+        return max(0, min(self._get_lease_seconds(request), self._countdown_end_time - now))
+
+    def _get_lease_seconds(self, request: RenewLease) -> float:
+        long_seconds = self.update.long_lease_seconds if self.update and request.is_long else 0
+        return max(self._lease_seconds, min(long_seconds, self._max_lease_seconds))

@@ -43,10 +43,12 @@ class Round:
 class Lease:
     """The serving state of one predictor process. Rounds may overlap and finish in any order."""
 
-    def __init__(self, predictor_id: str, lease_seconds: float) -> None:
+    def __init__(self, predictor_id: str, lease_seconds: float, is_long: bool = False) -> None:
         """`predictor_id` is random, because the grantors keep the highest version that an id has confirmed."""
         self.predictor_id = predictor_id
         self.lease_seconds = lease_seconds
+        # See `RenewLease.is_long`. A long lease is renewed as often as one of `lease_seconds`.
+        self._is_long = is_long
         # Every later prediction uses this version or a higher one. Once earlier ones finish, it is confirmed (I6).
         self.applied_version = NO_VERSION
         # The same holds for this one, which is above the applied version while the predictor answers nothing.
@@ -120,7 +122,7 @@ class Lease:
     def start_round(self, confirmed_version: int, now: float) -> Round:
         """Call this before sending the request. No prediction is computed below `confirmed_version`, now or later."""
         self.started_round_number += 1
-        request = RenewLease(self.predictor_id, confirmed_version, self.select_proposal())
+        request = RenewLease(self.predictor_id, confirmed_version, self.select_proposal(), self._is_long)
         return Round(self.started_round_number, now, request)
 
     def release_lease(self) -> RenewLease:

@@ -11,7 +11,7 @@ import math
 from collections.abc import Callable, Iterable, Mapping
 from typing import NamedTuple
 
-from expunge.config import Quorum
+from expunge.config import Quorum, ServingConfig
 from expunge.control.quorum.changes import compute_majority_size, has_majority, is_change_applied, list_member_sets
 from expunge.control.quorum.grantor import compute_retention_seconds
 from expunge.control.quorum.lease import NO_VERSION
@@ -41,11 +41,11 @@ class Requirement(NamedTuple):
 
 class GrantorTracker:
     def __init__(
-        self, write_batch: WriteBatch, stored: Mapping[str, bytes], quorum: Quorum | None, lease_seconds: float
+        self, write_batch: WriteBatch, stored: Mapping[str, bytes], quorum: Quorum | None, serving: ServingConfig
     ) -> None:
         """`quorum` is None in a simulation without predictors, in which nothing waits for a grantor."""
         self._write_batch = write_batch
-        self._lease_seconds = lease_seconds
+        self._serving = serving
         self._record = self._committed_record = next(
             load_values(stored, GRANTORS_KEY, GrantorsRecord), GrantorsRecord(0, (), (), {})
         )
@@ -143,13 +143,17 @@ class GrantorTracker:
     def _get_retention_seconds(self) -> float:
         record = self._committed_record
         leases = (record.lease_seconds.get(name, 0) for name in (*record.member_names, *record.old_member_names))
-        return compute_retention_seconds(max([self._lease_seconds, *leases]))
+        return compute_retention_seconds(max([self._serving.get_max_lease_seconds(), *leases]))
 
     # Updates
 
     def find_due_version(self, now: float) -> int:
-        """Return the version that the grantors must require now, because a lease could outlast its countdown."""
-        due_time = now + self._get_retention_seconds()
+        """Return the version that the grantors must require now, because a lease could outlast its countdown.
+
+        A long lease merely shrinks with the countdown. It must not require a version minutes before the others do.
+        """
+        short_seconds = compute_retention_seconds(self._serving.lease_seconds)
+        due_time = now + (short_seconds if self._serving.long_lease_seconds else self._get_retention_seconds())
         due_versions = (item.version for item in self._requirements if item.countdown_end_time <= due_time)
         return int(max((version for version in due_versions if version < math.inf), default=NO_VERSION))
 
@@ -163,7 +167,9 @@ class GrantorTracker:
             versions = (item.version for item in self._requirements if item.version <= active_version)
             self.min_version = int(max([self.min_version, *versions]))
 
-    def answer_poll(self, request: PollGrantor, arrival_time: float, is_expired: bool) -> GrantorUpdate | None:
+    def answer_poll(
+        self, request: PollGrantor, arrival_time: float, is_expired: bool, has_archived_claim: bool = False
+    ) -> GrantorUpdate | None:
         has_changes = (
             request.report.commit_number < self._announced_commit_number
             or request.report.commit_number > self._commit_number
@@ -180,6 +186,7 @@ class GrantorTracker:
             self.min_version,
             countdown_seconds=self._find_countdown_end() - arrival_time,
             max_lease_seconds=record.lease_seconds.get(request.node_name, 0),
+            long_lease_seconds=self._serving.long_lease_seconds if has_archived_claim else 0,
         )
 
     def _find_countdown_end(self) -> float:

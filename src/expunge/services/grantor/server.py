@@ -53,8 +53,10 @@ def _create_done_future(result: Reply) -> asyncio.Future[Reply]:
 
 
 class GrantorService:
-    def __init__(self, node_name: str, lease_seconds: float, leader: LeaderCaller) -> None:
-        self._grantor = Grantor(node_name, lease_seconds, read_clock())
+    def __init__(
+        self, node_name: str, lease_seconds: float, leader: LeaderCaller, long_lease_seconds: float = 0
+    ) -> None:
+        self._grantor = Grantor(node_name, lease_seconds, read_clock(), long_lease_seconds)
         self._lease_seconds = lease_seconds
         self._leader = leader
         self._direct_update_time = -math.inf
@@ -177,7 +179,7 @@ class GrantorService:
 
 
 async def run_grantor(settings: ProcessSettings, stop: asyncio.Event) -> None:
-    node, config = settings.node, settings.config
+    node, serving = settings.node, settings.config.serving
     pool = create_internal_pool(settings)
     server = create_internal_server(
         settings,
@@ -190,7 +192,9 @@ async def run_grantor(settings: ProcessSettings, stop: asyncio.Event) -> None:
     try:
         # The grantor's start time must follow the end of its predecessor, which held the port.
         await server.start(settings.get_listen_host(), node.get_port("grantor"))
-        service = GrantorService(node.name, config.serving.lease_seconds, LeaderClient(pool, settings))
+        service = GrantorService(
+            node.name, serving.lease_seconds, LeaderClient(pool, settings), serving.long_lease_seconds
+        )
         await run_until_stopped(
             stop, service.follow_leader(), service.follow_generation(pool, open_quorum_view(settings))
         )

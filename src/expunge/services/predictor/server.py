@@ -119,7 +119,9 @@ class Predictor:
         self._object_store = object_store
         self._reducers = ReducerClient(pool, config.cluster.nodes)
         self._tasks = asyncio.TaskGroup()
-        self._lease = lease = Lease(secrets.token_hex(16), config.serving.lease_seconds)
+        # A worker's configuration keeps `long_lease_seconds` only with --long-lease.
+        is_long = node.name.startswith(WORKER_NAME_PREFIX) and config.serving.long_lease_seconds > 0
+        self._lease = lease = Lease(secrets.token_hex(16), config.serving.lease_seconds, is_long)
         sharing_slots = threading.Semaphore(count_sharing_slots(http_limits.max_connection_count))
         identity = create_identity(settings)
         resources = LoaderResources(

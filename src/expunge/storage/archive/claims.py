@@ -50,6 +50,12 @@ class ClaimDirectory:
         return [await self._read_claim(incarnation) for incarnation in await self.list_incarnations()]
 
     async def write_claim(self, claim: Claim) -> None:
+        """`lease_seconds` never falls, because a lease of the earlier length may still run."""
+        if claim.incarnation in await self.list_incarnations():
+            data = await self._files.read_file(self._get_key(claim.incarnation))
+            with contextlib.suppress(msgspec.DecodeError):
+                lease_seconds = max(claim.lease_seconds, msgspec.json.decode(data, type=Claim).lease_seconds)
+                claim = msgspec.structs.replace(claim, lease_seconds=lease_seconds)
         await self._files.write_file(self._get_key(claim.incarnation), msgspec.json.encode(claim))
 
     async def repair_claim(self, claim: Claim) -> bool:

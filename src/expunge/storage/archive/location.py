@@ -10,7 +10,9 @@ from expunge.storage.quorum_view import open_quorum_view
 
 
 def create_claim(settings: ProcessSettings, incarnation: Incarnation) -> Claim:
-    return Claim(settings.cluster_id, incarnation, read_location(settings), settings.config.serving.lease_seconds)
+    return Claim(
+        settings.cluster_id, incarnation, read_location(settings), settings.config.serving.get_max_lease_seconds()
+    )
 
 
 def read_location(settings: ProcessSettings) -> Location:

@@ -1,0 +1,64 @@
+"""A worker with `--long-lease` answers while it is cut off, and acknowledgments wait for it."""
+
+import signal
+import time
+
+import pytest
+
+from expunge.cluster.validation import check_long_lease
+from expunge.config import Config, ServingConfig
+from expunge.errors import InvalidInputError
+from tests.support.system import create_config, create_records, send_request
+from tests.support.waiting import WAIT_SECONDS, wait_until
+from tests.support.workers import run_worker
+
+LEASE_SECONDS = 1
+LONG_LEASE_SECONDS = 20
+
+
+def test_only_a_long_lease_outlasts_a_cut_and_delays_an_acknowledgment(start_cluster, tmp_path):
+    serving_table = f"[serving]\nlease_seconds = {LEASE_SECONDS}\nlong_lease_seconds = {LONG_LEASE_SECONDS}\n"
+    cluster = start_cluster(create_config(extra=serving_table), node_count=1)
+    description = cluster.read_description()
+    variables = {"EXPUNGE_GATEWAY_URLS": description.gateway_urls[0], "EXPUNGE_TOKEN": description.worker_token}
+    with (
+        cluster.create_client() as client,
+        run_worker(tmp_path / "long", variables, "--predictors=1", "--long-lease") as long_worker,
+        run_worker(tmp_path / "short", variables, "--predictors=1") as short_worker,
+    ):
+        long_url, short_url = (worker.read_announcement()["predictor_url"] for worker in (long_worker, short_worker))
+        client.ingest(create_records(60))
+        version = client.wait_until_settled(WAIT_SECONDS).version
+
+        def get_prediction_status(url, min_version=version):
+            headers = {"Expunge-Min-Version": str(min_version)}
+            return send_request(url, "POST", "/v1/predict", description.token, {"texts": ["a"]}, headers=headers).status
+
+        # An acknowledgment shows that the archive has the claim, and that the grantors have heard so.
+        erasure = client.erase(["unknown"], wait="purged")
+        wait_until(lambda: get_prediction_status(long_url) == get_prediction_status(short_url) == 200)
+        for _ in range(50):
+            assert client.predict(["a"]).version >= erasure.first_clean_version
+
+        cut_time = time.monotonic()
+        cluster.signal_processes(signal.SIGSTOP)
+        try:
+            wait_until(lambda: get_prediction_status(short_url) == 503)
+            time.sleep(3 * LEASE_SECONDS)
+            assert get_prediction_status(long_url) == 200
+            assert client.predict(["a"]).version >= erasure.first_clean_version
+            long_worker.signal_group(signal.SIGSTOP)
+        finally:
+            cluster.signal_processes(signal.SIGCONT)
+
+        erasure = client.erase(["u1"])
+        assert time.monotonic() - cut_time > LONG_LEASE_SECONDS - LEASE_SECONDS
+        long_worker.signal_group(signal.SIGCONT)
+        wait_until(lambda: get_prediction_status(long_url, erasure.first_clean_version) == 200)
+
+
+@pytest.mark.parametrize("seconds", [5, 801])
+def test_long_lease_must_exceed_the_short_one_and_fit_in_the_deadline(seconds):
+    check_long_lease(Config(serving=ServingConfig(long_lease_seconds=800)))
+    with pytest.raises(InvalidInputError, match="at most 800 with"):
+        check_long_lease(Config(serving=ServingConfig(long_lease_seconds=seconds)))
