@@ -36,8 +36,9 @@ ControlMachine.handle_request = _handle_next_request
     "control/status/summary.py": f"""
 _list_released_warnings = _list_warnings
 
-def _list_warnings(machine):
-    return [*_list_released_warnings(machine), f"{COUNT_WARNING_PREFIX}{{machine.header.next_field - 1}}"]
+def _list_warnings(machine, *arguments):
+    count_warning = f"{COUNT_WARNING_PREFIX}{{machine.header.next_field - 1}}"
+    return [*_list_released_warnings(machine, *arguments), count_warning]
 """,
     "services/leader_client.py": f"""
 from expunge import protocol
