@@ -49,7 +49,7 @@ def test_upgrade_can_be_rolled_back_until_it_is_finalized_and_no_request_fails(t
         with run_checked_traffic(cluster, RECORDS), run_worker(tmp_path / "worker", environment, "--slots=1") as worker:
             restart_nodes(cluster, client, next_directory, "ab")
             assert "upgrade_in_progress" in list_problem_codes(client)
-            with pytest.raises(ConflictError, match="c still run"):
+            with pytest.raises(ConflictError, match=r"^c(, worker:.*)? still run"):
                 client.finalize_upgrade()
             restart_nodes(cluster, client, next_directory, "c")
             assert get_ingest_count(client) == 0
