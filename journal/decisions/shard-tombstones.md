@@ -64,6 +64,7 @@ With only the reads changed, on hosts that took 30 to 40% of the CPU time, the w
 | A ledger copied an entry from up to three peers while the leader was still sending it. | It waits 0.5 to 1 s, and looks again. |
 | The leader read each entry back to verify the chain. | A ledger node verifies it, and returns the parent. |
 | Three or four entries followed each other, each with a commit. | An entry takes 400,000 ids, which are as many bytes on the link as 200,000 were. |
+| Each gateway that ingested pulled the whole wave down the tree at once: 68 MB out of each of twelve nodes, the leader's among them. | A gateway sends 4-byte prefixes of its batch's users, and gets their tombstones. Whole entries move 20 s later. |
 | The ledger's scrub read a large entry twice a second for ever. | It reads 0.5 MB a second. |
 
 On one machine the controllers then wrote 64 MB in place of 107. Having a ledger node forward the entry was not built: it shares the leader's link, and its disk would delay the other four.
@@ -71,4 +72,4 @@ On one machine the controllers then wrote 64 MB in place of 107. Having a ledger
 ## What still grows with the wave
 
 - Each node receives it once, and writes a file of 50 MB.
-- A trainer that audits reads it from its reducer, and keeps 32 MB. A job of another ensemble, and a worker's trainer after 10 s, index all of it, at 100 MB and 0.2 CPU-seconds.
+- A trainer that audits reads it from its reducer, and keeps 32 MB. A job of another ensemble, and a worker's trainer after 20 s, index all of it, at 100 MB and 0.2 CPU-seconds.

@@ -85,12 +85,13 @@ def main() -> None:
         with measure_phase(cluster, "until retrained"):
             lists = [wave[start::REQUEST_COUNT] for start in range(REQUEST_COUNT)]
             erasures = list(executor.map(lambda ids: client.erase(user_ids=ids).wait_until("retrained"), lists))
+        assert client.ingest(table[:1000].to_pylist()).suppressed == 500
         assert sum(erasure.matched_records for erasure in erasures) == RECORD_COUNT // 2
         print(summarize_stages(first_scrape, scrape_metrics(endpoints)))
-        with measure_phase(cluster, "until purged, and 20 s more"):
+        with measure_phase(cluster, "until purged, and 30 s more"):
             for erasure in erasures:
                 erasure.wait_until("purged")
-            time.sleep(20)
+            time.sleep(30)
         assert client.get_status().record_count == RECORD_COUNT // 2
         with measure_phase(cluster, "audit"):
             command = [sys.executable, "-m", "expunge", "audit", "--data-directory", directory]

@@ -14,7 +14,7 @@ from expunge.services.gateway.context import GatewayContext
 from expunge.services.ledger import entry_reads
 from expunge.storage.ledger import client
 from expunge.storage.ledger.client import get_entry_head
-from expunge.storage.ledger.protocol import WriteLargeItem
+from expunge.storage.ledger.protocol import SelectTombstones, WriteLargeItem
 from expunge.storage.quorum_view import QuorumView
 from expunge.transport.rpc import RpcServer
 from tests.support.store_cluster import read_entries, run_store_cluster
@@ -124,7 +124,7 @@ async def test_queued_reads_of_large_entries_delay_no_write_and_no_read_of_a_sha
         assert list(map(get_entry_head, await ledger.read_ancestors(0, heads[2]))) == [heads[2], heads[1]]
         queued_read = asyncio.create_task(ledger.read_ancestors(0, heads[2]))
         await ledger.write_watermark(1, heads[3])
-        reply = await ledger.read_shard_entries(0, heads[3], 1)
+        reply = await ledger.select_tombstones(SelectTombstones(0, heads[3], 1))
         assert (reply.parent, [entry.sequence for entry in reply.entries]) == (heads[0], [2, 3])
         expected = b"".join(number.to_bytes(32, "little") for number in range(1, LARGE_COUNT, 256))
         assert reply.entries[0].erasures[0].tombstones == expected
@@ -135,9 +135,9 @@ async def test_queued_reads_of_large_entries_delay_no_write_and_no_read_of_a_sha
 async def test_shard_is_read_from_a_node_that_has_the_chain(tmp_path):
     async with run_store_cluster(tmp_path) as cluster:
         heads = await append_entries(cluster.open_ledger(), [2, 2])
-        assert (await cluster.open_ledger().read_shard_entries(1, heads[2], 0)).parent == heads[1]
+        assert (await cluster.open_ledger().select_tombstones(SelectTombstones(1, heads[2], 0))).parent == heads[1]
         with pytest.raises(UnavailableError, match="lacks the ledger entry with sequence=2"):
-            await cluster.open_ledger().read_shard_entries(0, LedgerHead(2, bytes(32)), 0)
+            await cluster.open_ledger().select_tombstones(SelectTombstones(0, LedgerHead(2, bytes(32)), 0))
 
 
 @pytest.mark.parametrize("loses_disk", [False, True])

@@ -17,14 +17,13 @@ from expunge.data.records.placement import compute_shard_indexes
 from expunge.data.tombstones.index import TombstoneIndex, compute_user_hashes
 from expunge.errors import UnavailableError
 from expunge.formats import LedgerHead
-from expunge.protocol import ShardSnapshot
+from expunge.protocol import IngestAttempt, ShardSnapshot
 from expunge.services import tombstone_follower
 from expunge.services.ledger.entry_reads import EntryReads
 from expunge.services.tombstone_follower import TombstoneFollower
 from expunge.services.trainer.audit_ledger import AuditLedger
 from expunge.storage.ledger import tombstone_files
 from expunge.storage.ledger.client import Ledger, create_entry_item, get_entry_head, get_parent_head
-from expunge.storage.ledger.protocol import ReadShardEntries
 from tests.support.in_memory_shard import create_ledger_entry
 from tests.support.waiting import wait_until_async
 
@@ -65,12 +64,10 @@ class InMemoryLedger(Ledger):
         self.read_count += len(items)
         return items
 
-    async def read_shard_entries(self, after_sequence, head, shard_index):
-        read_count, reads = (
-            self.read_count,
-            EntryReads(lambda read: self.read_ancestors(read.after_sequence, read.head)),
-        )
-        reply = await reads.read_shard_entries(ReadShardEntries(after_sequence, head, shard_index))
+    async def select_tombstones(self, request):
+        read_count = self.read_count
+        reads = EntryReads(lambda read: self.read_ancestors(read.after_sequence, read.head))
+        reply = await reads.select_tombstones(request)
         self.read_count = read_count
         return reply
 
@@ -304,6 +301,22 @@ async def test_job_reads_whole_entries_where_its_shards_part_is_not_sufficient(l
     shard_index = MAX_SHARD_COUNT if case == "another ensemble" else 0
     snapshot = create_snapshot(ledger, shard_index, 99 if case == "sequence of a lost chain" else 10)
     check_index(await follower.load_shard_index(snapshot), ledger)
+
+
+async def test_ingest_reads_only_its_users_of_a_wave(ledger, monkeypatch):
+    monkeypatch.setattr(tombstone_follower, "FLUSH_DELAY_SECONDS", 600)
+    follower = TombstoneFollower(ledger, KEY, None)
+    await follower.load_index(ledger.append_entries(40))
+    ledger.read_count, head = 0, ledger.append_entries(20)
+    attempt, matched_rows = IngestAttempt(1, head, [], None, large_entry_sequence=50), []
+    for start in range(0, len(RECORDS), 100):
+        rows = slice(start, start + 100)
+        index = await follower.load_user_index(attempt, pa.chunked_array([[user_id for user_id, _ in RECORDS[rows]]]))
+        assert index.head == head
+        assert index.runs[-1].header.tombstone_count < sum(map(len, ledger.targets[40:])) / 2
+        matched_rows += (start + index.match_records(USER_HASHES[rows], RECORD_IDS[rows], head.sequence).rows).tolist()
+    assert (matched_rows, ledger.read_count) == (list_erased_rows(ledger.targets), 0)
+    follower._flush.cancel()
 
 
 async def test_starting_processes_of_a_node_read_the_missing_entries_once(ledger, tmp_path):

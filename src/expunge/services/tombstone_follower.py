@@ -4,8 +4,8 @@ Old entries are runs in the node's files, and recent ones are in this process's 
 background task moves them to a file, or finds that another process has. So neither the start-up time nor the private
 memory of a process depends on the cluster's age (journal/decisions/tombstone-runs.md).
 
-A job of the default ensemble does not wait for a wave's entries, of which it needs one shard's part. It reads that from
-the ledger, until the background task has the whole wave (journal/decisions/shard-tombstones.md).
+An ingest, or a job of the default ensemble, does not wait for a wave's entries, of which it needs a small part. It
+reads that from the ledger, until the background task has the whole wave (journal/decisions/shard-tombstones.md).
 
 A worker has no directory, and keeps every run in memory.
 
@@ -24,15 +24,23 @@ import time
 from collections.abc import AsyncIterator, Sequence
 from typing import Protocol
 
+import pyarrow as pa
+
 from expunge.catalog import DEFAULT_ENSEMBLE_ID, get_ensemble_id
-from expunge.data.tombstones.index import TombstoneIndex, check_entries
-from expunge.data.tombstones.runs import TombstoneRun, create_run, create_shard_run, group_runs_for_merging, merge_runs
+from expunge.data.tombstones.index import TombstoneIndex, check_entries, compute_user_hashes
+from expunge.data.tombstones.runs import (
+    TombstoneRun,
+    create_partial_run,
+    create_run,
+    group_runs_for_merging,
+    merge_runs,
+)
 from expunge.errors import UnavailableError
 from expunge.formats import LedgerEntry, LedgerHead
-from expunge.protocol import GetLedgerHead, ShardSnapshot
+from expunge.protocol import GetLedgerHead, IngestAttempt, ShardSnapshot
 from expunge.services.leader_client import LeaderCaller
 from expunge.storage.ledger.client import decode_ancestors
-from expunge.storage.ledger.protocol import LedgerItem, ShardEntries
+from expunge.storage.ledger.protocol import LedgerItem, SelectedEntries, SelectTombstones
 from expunge.storage.ledger.tombstone_files import TombstoneDirectory, is_run_mapped
 
 logger = logging.getLogger(__name__)
@@ -40,8 +48,10 @@ logger = logging.getLogger(__name__)
 # Beyond either limit, the entries in private memory move to a file.
 MAX_PRIVATE_ENTRIES = 1024
 MAX_PRIVATE_TOMBSTONES = 16_384
-# The move waits one to two times this long, so that it does not compete with the wave that caused it.
-FLUSH_DELAY_SECONDS = 10
+# The move waits 1 to 1.4 times this long, so that it does not compete with the wave that caused it.
+FLUSH_DELAY_SECONDS = 20
+# A larger ingest would select much of a wave.
+MAX_SELECTED_USERS = 50_000
 # With more entries to load than this, one process of the node reads them into files, and the others wait for it.
 MAX_DIRECT_ENTRIES = 16_384
 # Entries are read from the ledger into runs of about this size, which bounds the memory of a rebuild.
@@ -59,7 +69,7 @@ class EntryReader(Protocol):
     async def read_ancestors(self, after_sequence: int, head: LedgerHead) -> list[LedgerItem]:
         """Return one non-empty page of the chain, in descending order from `head`."""
 
-    async def read_shard_entries(self, after_sequence: int, head: LedgerHead, shard_index: int) -> ShardEntries: ...
+    async def select_tombstones(self, request: SelectTombstones) -> SelectedEntries: ...
 
 
 class TombstoneFollower:
@@ -74,7 +84,7 @@ class TombstoneFollower:
         self._directory = None if node_directory is None else TombstoneDirectory(node_directory)
         self._lock = asyncio.Lock()
         self._flush: asyncio.Task[None] | None = None
-        # The last head for which a job has read only its shard's tombstones, until a flush starts to load it.
+        # The last head for which only a selection of the tombstones was read, until a flush starts to load it.
         self._deferred_head = LedgerHead()
 
     async def load_index(self, head: LedgerHead, *, prefers_files: bool = False) -> TombstoneIndex:
@@ -91,18 +101,32 @@ class TombstoneFollower:
 
     async def load_shard_index(self, snapshot: ShardSnapshot) -> TombstoneIndex:
         """Like `load_index`, but the index may lack tombstones of users outside the shard of `snapshot`."""
-        head, known_head = snapshot.ledger_head, self._get_head()
-        lacks_large_entry = known_head.sequence < snapshot.large_entry_sequence <= head.sequence
-        is_listed = get_ensemble_id(snapshot.shard_index) == DEFAULT_ENSEMBLE_ID
-        if lacks_large_entry and is_listed and head.sequence - known_head.sequence <= MAX_DIRECT_ENTRIES:
-            reply = await self._ledger.read_shard_entries(known_head.sequence, head, snapshot.shard_index)
-            if (runs := self._select_runs(reply.parent)) is not None:
-                for entry in reply.entries:
-                    check_entries([entry], entry.sequence - 1, self._key)
-                self._deferred_head = head
-                self._start_flush_if_due()
-                return TombstoneIndex(self._key, [*runs, create_shard_run(reply.parent, head, reply.entries)])
+        head, is_listed = snapshot.ledger_head, get_ensemble_id(snapshot.shard_index) == DEFAULT_ENSEMBLE_ID
+        if is_listed and self._should_select(head, snapshot.large_entry_sequence):
+            return await self._load_selection(head, snapshot.shard_index)
         return await self.load_index(head)
+
+    async def load_user_index(self, attempt: IngestAttempt, user_ids: pa.ChunkedArray) -> TombstoneIndex:
+        """Like `load_index`, but the index may lack tombstones of other users than `user_ids`."""
+        head = attempt.ledger_head
+        if len(user_ids) <= MAX_SELECTED_USERS and self._should_select(head, attempt.large_entry_sequence):
+            prefixes = compute_user_hashes(user_ids, self._key)[:, 0].astype("<u4")
+            return await self._load_selection(head, prefixes.tobytes())
+        return await self.load_index(head)
+
+    def _should_select(self, head: LedgerHead, large_entry_sequence: int) -> bool:
+        sequence = self._get_head().sequence
+        return sequence < large_entry_sequence <= head.sequence <= sequence + MAX_DIRECT_ENTRIES
+
+    async def _load_selection(self, head: LedgerHead, selection: int | bytes) -> TombstoneIndex:
+        reply = await self._ledger.select_tombstones(SelectTombstones(self._get_head().sequence, head, selection))
+        if (runs := self._select_runs(reply.parent)) is None:
+            return await self.load_index(head)
+        for entry in reply.entries:
+            check_entries([entry], entry.sequence - 1, self._key)
+        self._deferred_head = head
+        self._start_flush_if_due()
+        return TombstoneIndex(self._key, [*runs, create_partial_run(reply.parent, head, reply.entries)])
 
     async def catch_up(self, leader: LeaderCaller) -> None:
         """Load the current index, however long the leader and the ledger take, so that no request has to."""
@@ -116,9 +140,16 @@ class TombstoneFollower:
 
     async def follow_ledger(self, leader: LeaderCaller) -> None:
         """Keep the node's files current even while it has no request and no job. One process of a node runs this."""
+        await self.catch_up(leader)
         while True:
-            await self.catch_up(leader)
-            await asyncio.sleep(CATCH_UP_INTERVAL_SECONDS)
+            try:
+                head = await leader.call(GetLedgerHead())
+                await asyncio.sleep(CATCH_UP_INTERVAL_SECONDS)  # A wave is not read while it runs.
+                if head.sequence > self._get_head().sequence:
+                    await self.load_index(head, prefers_files=True)
+            except UnavailableError as error:
+                logger.warning("cannot load the tombstones: %s", error)
+                await asyncio.sleep(RETRY_DELAY_SECONDS)
 
     def _get_head(self) -> LedgerHead:
         return TombstoneIndex(self._key, self.runs).head
@@ -168,7 +199,7 @@ class TombstoneFollower:
 
     async def _flush_entries(self) -> None:
         """Move the private entries to files, together with those through `_deferred_head`."""
-        await asyncio.sleep(FLUSH_DELAY_SECONDS * random.uniform(1, 2))
+        await asyncio.sleep(FLUSH_DELAY_SECONDS * random.uniform(1, 1.4))
         head = max(self._get_head(), self._deferred_head, key=lambda head: head.sequence)
         self._deferred_head = LedgerHead()
         try:

@@ -165,8 +165,8 @@ def create_run(entries: Sequence[LedgerEntry], head_digest: bytes) -> TombstoneR
     return _create_run(entries[0].parent_head, head, entries, list(map(_get_digest_prefix, digests)))
 
 
-def create_shard_run(parent: LedgerHead, head: LedgerHead, entries: Sequence[LedgerEntry]) -> TombstoneRun:
-    """Return a run with only the `entries` of one shard. It serves one job, and must never be stored or merged."""
+def create_partial_run(parent: LedgerHead, head: LedgerHead, entries: Sequence[LedgerEntry]) -> TombstoneRun:
+    """Return a run that lacks the tombstones outside `entries`. It must never be stored or merged."""
     return _create_run(parent, head, entries, 0)
 
 

@@ -10,7 +10,6 @@ from collections.abc import Callable, Collection
 from expunge.config import ProcessSettings
 from expunge.control.quorum.grantor import LeaseReply, RenewLease
 from expunge.errors import ExpungeError, RolledBackError, UnavailableError
-from expunge.formats import LedgerHead
 from expunge.protocol import Reply, Request
 from expunge.services.agent.protocol import FORWARDED_REQUEST_TYPES, ForwardRound, ProbeAgent
 from expunge.services.grantor.client import ROUND_TIMEOUT_SECONDS
@@ -18,7 +17,7 @@ from expunge.services.identity import create_identity, describe_object_store
 from expunge.services.leader_client import PROBE_TIMEOUT_SECONDS as MIN_CALL_TIMEOUT_SECONDS
 from expunge.services.leader_client import RETRY_DELAY_SECONDS, LeaderClient
 from expunge.services.node_ledger import NodeLedger
-from expunge.storage.ledger.protocol import ReadShardEntries, ShardEntries
+from expunge.storage.ledger.protocol import SelectedEntries, SelectTombstones
 from expunge.storage.quorum_view import open_quorum_view
 from expunge.transport.peer_table import get_address
 from expunge.transport.rpc import RpcPool
@@ -111,21 +110,21 @@ class AgentLeaderClient:
 
 
 class AgentLedger(NodeLedger):
-    """Reads a shard's tombstones over the agent's connections, so that no trainer connects to a ledger in a wave."""
+    """Selects tombstones over the agent's connections, so that no other process connects to a ledger in a wave."""
 
     def __init__(self, pool: RpcPool, settings: ProcessSettings, link: AgentLink) -> None:
         super().__init__(pool, open_quorum_view(settings), settings.node)
         self._link = link
 
-    async def read_shard_entries(self, after_sequence: int, head: LedgerHead, shard_index: int) -> ShardEntries:
+    async def select_tombstones(self, request: SelectTombstones) -> SelectedEntries:
+        await self._link.wait_for_first_probe()
         if self._link.is_up():
             try:
-                request = ReadShardEntries(after_sequence, head, shard_index)
                 return await self._link.call(request, LEDGER_TIMEOUT_SECONDS, LEADER_CHECK_SECONDS)
             except UnavailableError:
                 if self._link.is_up():
                     raise
-        return await super().read_shard_entries(after_sequence, head, shard_index)
+        return await super().select_tombstones(request)
 
 
 class AgentGrantorClient:

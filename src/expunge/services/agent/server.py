@@ -19,7 +19,7 @@ from expunge.services.identity import create_identity, describe_object_store
 from expunge.services.leader_client import LeaderClient
 from expunge.services.store.concurrency import repeat_forever, run_until_stopped
 from expunge.storage.ledger.client import Ledger
-from expunge.storage.ledger.protocol import ReadShardEntries
+from expunge.storage.ledger.protocol import SelectTombstones
 from expunge.storage.quorum_view import open_quorum_view
 from expunge.transport.rpc import Handler, RpcPool
 from expunge.transport.secrets_file import create_internal_pool, create_internal_server
@@ -54,9 +54,7 @@ class Agent:
             protocol.PollJobs: self._hold_job_poll,
             protocol.PollVersion: self._predictors.hold_version_poll,
             protocol.ReleasePredictor: self._release_predictor,
-            ReadShardEntries: lambda request: self.ledger.read_shard_entries(
-                request.after_sequence, request.head, request.shard_index
-            ),
+            SelectTombstones: self.ledger.select_tombstones,
             ForwardRound: self._rounds.forward_round,
             ProbeAgent: self._get_identity,
         }

@@ -7,10 +7,10 @@ from expunge.catalog import Catalog, EnsembleDefinition, create_default_catalog
 from expunge.config import ProcessSettings
 from expunge.errors import UnavailableError
 from expunge.protocol import GetCatalog, GetLedgerHead, Reply, Request
+from expunge.services.agent.client import AgentLedger, AgentLink
 from expunge.services.bases.client import STORE_TIMEOUT_SECONDS, replicate_base
 from expunge.services.bases.protocol import StoreBase
 from expunge.services.leader_client import LeaderClient
-from expunge.services.node_ledger import NodeLedger
 from expunge.services.tombstone_follower import TombstoneFollower
 from expunge.storage.ledger.check import find_missing_entry
 from expunge.storage.ledger.client import Ledger
@@ -34,10 +34,9 @@ class GatewayContext:
         self.tombstone_key = bytes.fromhex(settings.secrets.tombstone_key)
         self._pool = create_internal_pool(settings)
         self.leader = LeaderClient(self._pool, settings)
-        view = open_quorum_view(settings)
-        self.ledger = NodeLedger(self._pool, view, settings.node)
+        self.ledger = AgentLedger(self._pool, settings, AgentLink(self._pool, settings))
         # The node's cache may still have entries that the ledger has lost.
-        self._uncached_ledger = Ledger(self._pool, view)
+        self._uncached_ledger = Ledger(self._pool, open_quorum_view(settings))
         self.objects = open_object_store(settings, self._pool)
         self.tombstones = TombstoneFollower(self.ledger, self.tombstone_key, settings.node_directory)
 

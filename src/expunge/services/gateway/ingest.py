@@ -235,7 +235,7 @@ class Ingestor:
 
     async def _write_batch(self, table: pa.Table, attempt: IngestAttempt) -> tuple[EncodedBatch, BatchObject | None]:
         context = self._context
-        tombstones = await context.tombstones.load_index(attempt.ledger_head)
+        tombstones = await context.tombstones.load_user_index(attempt, table["user_id"])
         layouts = get_layouts(attempt.catalog.ensembles)
         batch = await asyncio.to_thread(
             encode_batch,

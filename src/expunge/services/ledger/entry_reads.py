@@ -1,10 +1,11 @@
 """Answers reads of the chain, so that no number of readers of a wave's entries delays a write.
 
-A job gets only its shard's tombstones, from a cache of recent entries. Whole large entries are sent one at a time, and
-at a limited rate (journal/decisions/shard-tombstones.md).
+A job gets only its shard's tombstones and an ingest only its users', from a cache of recent entries. Whole large
+entries are sent one at a time, and at a limited rate (journal/decisions/shard-tombstones.md).
 """
 
 import asyncio
+import functools
 import itertools
 import time
 from collections.abc import Awaitable, Callable
@@ -15,51 +16,72 @@ from msgspec.structs import replace
 from expunge.errors import UnavailableError
 from expunge.formats import TOMBSTONE_BYTES, LedgerEntry, LedgerHead
 from expunge.storage.ledger.client import decode_ancestors, get_parent_head
-from expunge.storage.ledger.protocol import LedgerItem, ReadEntries, ReadShardEntries, ShardEntries, VerifyEntries
+from expunge.storage.ledger.protocol import LedgerItem, ReadEntries, SelectedEntries, SelectTombstones, VerifyEntries
 
 # Reading, verifying and encrypting at this rate takes about half of the event loop.
 MAX_LARGE_BYTES_PER_SECOND = 200e6
-# Exceeds the time until a trainer has mapped a wave's tombstones from its node's files.
+# Counts from the last selection that read an entry.
 ENTRY_RETENTION_SECONDS = 30
+_TOMBSTONE_TYPE = np.dtype([("user_prefix", "<u4"), ("rest", f"V{TOMBSTONE_BYTES - 4}")])
+# A selection of 3,000 users also gets 0.14% of the other users' tombstones.
+_USER_BUCKET_COUNT = 2**21
 
 
-class GroupedEntry:
-    """An entry with its tombstones grouped by shard index. Within a shard they keep their order."""
+class IndexedEntry:
+    """An entry whose tombstones can be selected by shard or by user."""
 
     def __init__(self, entry: LedgerEntry) -> None:
         self.parent = entry.parent_head
         self.use_time = time.monotonic()
-        erasures = entry.erasures
-        self._entry = replace(entry, erasures=[replace(item, tombstones=b"", shard_indexes=b"") for item in erasures])
-        shard_indexes = np.frombuffer(b"".join(item.shard_indexes for item in erasures), "<u2")
-        order = shard_indexes.argsort(kind="stable")
-        tombstones = np.frombuffer(b"".join(item.tombstones for item in erasures), np.uint8)
-        self._tombstones = tombstones.reshape(-1, TOMBSTONE_BYTES).take(order, axis=0)
-        counts = [len(item.tombstones) // TOMBSTONE_BYTES for item in erasures]
-        self._erasure_indexes = np.arange(len(erasures), dtype=np.int32).repeat(counts).take(order)
-        shard_counts = np.bincount(shard_indexes)
+        self._entry = entry
+        self._shard_indexes = np.frombuffer(b"".join(item.shard_indexes for item in entry.erasures), "<u2")
+        self._rows_by_shard = self._shard_indexes.argsort(kind="stable").astype(np.int32)
+        shard_counts = np.bincount(self._shard_indexes)
         (listed_indexes,) = shard_counts.nonzero()
         bounds = itertools.pairwise([0, *shard_counts[listed_indexes].cumsum().tolist()])
-        self.shard_bounds: dict[int, tuple[int, int]] = dict(zip(listed_indexes.tolist(), bounds, strict=True))
+        self._shard_bounds: dict[int, tuple[int, int]] = dict(zip(listed_indexes.tolist(), bounds, strict=True))
+        self._tombstones = [np.frombuffer(item.tombstones, _TOMBSTONE_TYPE) for item in entry.erasures]
+        self._first_rows = np.cumsum([0, *map(len, self._tombstones)])
 
-    def select_shard(self, shard_index: int) -> LedgerEntry:
-        """Return the entry with only the erasures and tombstones of `shard_index`, which is in `shard_bounds`."""
-        (start, end), erasures = self.shard_bounds[shard_index], []
-        for erasure_index, rows in itertools.groupby(self._erasure_indexes[start:end].tolist()):
-            count = len(list(rows))
-            tombstones, shard_indexes = self._tombstones[start : start + count], shard_index.to_bytes(2, "little")
-            erasure = self._entry.erasures[erasure_index]
-            erasures.append(replace(erasure, tombstones=tombstones.tobytes(), shard_indexes=shard_indexes * count))
-            start += count
+    def select_shard(self, shard_index: int) -> LedgerEntry | None:
+        bounds = self._shard_bounds.get(shard_index)
+        return None if bounds is None else self._select_rows(self._rows_by_shard[slice(*bounds)])
+
+    def select_users(self, is_bucket_selected: np.ndarray) -> LedgerEntry | None:
+        (rows,) = is_bucket_selected.take(self._user_buckets).nonzero()
+        return self._select_rows(rows) if len(rows) else None
+
+    @functools.cached_property
+    def _user_buckets(self) -> np.ndarray:
+        prefixes = np.concatenate([np.empty(0, np.uint32), *(item["user_prefix"] for item in self._tombstones)])
+        return prefixes % _USER_BUCKET_COUNT
+
+    def _select_rows(self, rows: np.ndarray) -> LedgerEntry:
+        """`rows` are ascending."""
+        start, erasures = 0, []
+        for index, group in itertools.groupby((self._first_rows.searchsorted(rows, "right") - 1).tolist()):
+            own_rows = rows[start : start + len(list(group))]
+            tombstones = self._tombstones[index].take(own_rows - self._first_rows[index]).tobytes()
+            shard_indexes = self._shard_indexes.take(own_rows).tobytes()
+            erasures.append(replace(self._entry.erasures[index], tombstones=tombstones, shard_indexes=shard_indexes))
+            start += len(own_rows)
         return replace(self._entry, erasures=erasures)
+
+
+def _create_selector(selection: int | bytes) -> Callable[[IndexedEntry], LedgerEntry | None]:
+    if isinstance(selection, int):
+        return lambda entry: entry.select_shard(selection)
+    is_bucket_selected = np.zeros(_USER_BUCKET_COUNT, np.bool_)
+    is_bucket_selected[np.frombuffer(selection, "<u4") % _USER_BUCKET_COUNT] = True
+    return lambda entry: entry.select_users(is_bucket_selected)
 
 
 class EntryReads:
     def __init__(self, read_database: Callable[[ReadEntries], Awaitable[list[LedgerItem]]]) -> None:
         self._read_database = read_database
         # A head includes its entry's digest, so a cached entry is never stale.
-        self._entries: dict[LedgerHead, GroupedEntry] = {}
-        self._grouping_lock = asyncio.Lock()
+        self._entries: dict[LedgerHead, IndexedEntry] = {}
+        self._indexing_lock = asyncio.Lock()
         self._large_read_lock = asyncio.Lock()
         self._next_large_read_time = 0.0
 
@@ -78,22 +100,23 @@ class EntryReads:
         items = await self._read_database(read)
         return get_parent_head(items[-1]) if items else request.head
 
-    async def read_shard_entries(self, request: ReadShardEntries) -> ShardEntries:
+    async def select_tombstones(self, request: SelectTombstones) -> SelectedEntries:
         head, entries, now = request.head, [], time.monotonic()
+        select_tombstones = _create_selector(request.selection)
         while head.sequence > request.after_sequence:
             entry = self._entries.get(head) or await self._load_entry(request, head)
-            if request.shard_index in entry.shard_bounds:
-                entries.append(entry.select_shard(request.shard_index))
+            if (selected := select_tombstones(entry)) is not None:
+                entries.append(selected)
             entry.use_time, head = now, entry.parent
-        return ShardEntries(head, entries[::-1])
+        return SelectedEntries(head, entries[::-1])
 
     def drop_old_entries(self) -> None:
         oldest_time = time.monotonic() - ENTRY_RETENTION_SECONDS
         self._entries = {head: entry for head, entry in self._entries.items() if entry.use_time >= oldest_time}
 
-    async def _load_entry(self, request: ReadShardEntries, head: LedgerHead) -> GroupedEntry:
+    async def _load_entry(self, request: SelectTombstones, head: LedgerHead) -> IndexedEntry:
         """Add `head` to the cache, with one page of its ancestors that the cache lacks."""
-        async with self._grouping_lock:
+        async with self._indexing_lock:
             await asyncio.sleep(0)  # Other calls are answered between two pages.
             if head not in self._entries:
                 sequences = (cached.sequence for cached in self._entries if cached.sequence < head.sequence)
@@ -102,5 +125,5 @@ class EntryReads:
                     raise UnavailableError(f"this node lacks the ledger entry with sequence={head.sequence}")
                 entries = decode_ancestors(items, head)
                 heads = [head, *(entry.parent_head for entry in entries[:-1])]
-                self._entries.update(zip(heads, map(GroupedEntry, entries), strict=True))
+                self._entries.update(zip(heads, map(IndexedEntry, entries), strict=True))
             return self._entries[head]

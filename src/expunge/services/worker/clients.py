@@ -18,7 +18,7 @@ from expunge.services.grantor.client import ROUND_TIMEOUT_SECONDS
 from expunge.services.leader_client import RETRY_DELAY_SECONDS
 from expunge.services.node_ledger import ReadCachedAncestors
 from expunge.services.worker.protocol import GetObjectRange, PutObject, ReadServingKeys, RelayRound
-from expunge.storage.ledger.protocol import LedgerItem, ReadShardEntries, ShardEntries
+from expunge.storage.ledger.protocol import LedgerItem, SelectedEntries, SelectTombstones
 from expunge.storage.objects.interface import Buffer, compute_digest
 from expunge.transport.peer_table import PeerState
 from expunge.transport.quorum import QuorumError, gather_quorum
@@ -122,8 +122,8 @@ class RelayedLedger:
     async def read_ancestors(self, after_sequence: int, head: LedgerHead) -> list[LedgerItem]:
         return await self._relay.call(ReadCachedAncestors(after_sequence, head))
 
-    async def read_shard_entries(self, after_sequence: int, head: LedgerHead, shard_index: int) -> ShardEntries:
-        return await self._relay.call(ReadShardEntries(after_sequence, head, shard_index))
+    async def select_tombstones(self, request: SelectTombstones) -> SelectedEntries:
+        return await self._relay.call(request)
 
 
 class RelayedGrantors:

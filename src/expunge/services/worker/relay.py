@@ -28,7 +28,7 @@ from expunge.services.worker.protocol import (
     compute_relay_salt,
     derive_relay_token,
 )
-from expunge.storage.ledger.protocol import ReadShardEntries
+from expunge.storage.ledger.protocol import SelectTombstones
 from expunge.storage.metadata.backends import open_metadata_store
 from expunge.storage.metadata.interface import MetadataStore
 from expunge.storage.objects.interface import ObjectStore, check_digest
@@ -69,9 +69,7 @@ class WorkerRelay:
             GetObjectRange: self._get_object_range,
             PutObject: self._put_object,
             ReadCachedAncestors: lambda request: self._ledger.read_ancestors(request.after_sequence, request.head),
-            ReadShardEntries: lambda request: self._ledger.read_shard_entries(
-                request.after_sequence, request.head, request.shard_index
-            ),
+            SelectTombstones: self._ledger.select_tombstones,
             ReadServingKeys: self._read_serving_keys,
             RelayRound: lambda round_: self._grantors.collect_replies(round_.request),
             GetTokenDigests: self._get_token_digests,

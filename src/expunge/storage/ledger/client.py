@@ -37,8 +37,8 @@ from expunge.storage.ledger.protocol import (
     ReadEntries,
     ReadItemRange,
     ReadItems,
-    ReadShardEntries,
-    ShardEntries,
+    SelectedEntries,
+    SelectTombstones,
     VerifyEntries,
     WriteItems,
     WriteLargeItem,
@@ -347,8 +347,7 @@ class Ledger:
         request = ReadEntries(after_sequence, head, False)
         return select_ancestors(await self._read_one_member(lambda member: member.call(request)), head)
 
-    async def read_shard_entries(self, after_sequence: int, head: LedgerHead, shard_index: int) -> ShardEntries:
-        request = ReadShardEntries(after_sequence, head, shard_index)
+    async def select_tombstones(self, request: SelectTombstones) -> SelectedEntries:
         return await self._read_one_member(lambda member: member.call(request))
 
     async def _read_one_member(

@@ -148,19 +148,21 @@ class VerifyEntries(BulkRead[LedgerHead], frozen=True):
     quorum_generation: int | None = None
 
 
-class ShardEntries(Message, frozen=True):
+class SelectedEntries(Message, frozen=True):
     # The entry of the chain at `after_sequence`.
     parent: LedgerHead
-    # The later entries that list the shard, oldest first, each with only that shard's tombstones.
+    # The later entries that have a selected tombstone, oldest first, each with only those.
     entries: list[LedgerEntry]
 
 
-class ReadShardEntries(Request[ShardEntries], frozen=True):
-    """Return what the chain after `after_sequence` through `head` lists for a shard of the default ensemble."""
+class SelectTombstones(Request[SelectedEntries], frozen=True):
+    """Return a part of the chain after `after_sequence` through `head`."""
 
     after_sequence: int
     head: LedgerHead
-    shard_index: int
+    # A shard index of the default ensemble, or the first four bytes of each of some users' hashes. The reply may also
+    # have tombstones of other users.
+    selection: int | bytes
     quorum_generation: int | None = None
 
 
