@@ -479,6 +479,8 @@ class IngestAttempt(Message, frozen=True):
     cutoff_day: int = 0
     # The gateway collects small requests for this long before it opens its next attempt for them.
     pause_seconds: float = 0
+    # See ShardSnapshot. A gateway that lacks that entry reads only the tombstones of the batch's users.
+    large_entry_sequence: int = 0
 
 
 class OpenIngest(Request[IngestAttempt], frozen=True):
