@@ -244,7 +244,13 @@ class ControlMachine:
                 nodes = self.membership.list_placed_nodes()
                 pause_seconds = 0 if request.is_bulk else self.ingest.reserve_next_batch(self.now)
                 return protocol.IngestAttempt(
-                    attempt_id, ledger_head, nodes, self.shards.catalog, cutoff_day, pause_seconds
+                    attempt_id,
+                    ledger_head,
+                    nodes,
+                    self.shards.catalog,
+                    cutoff_day,
+                    pause_seconds,
+                    self.header.large_entry_sequence,
                 )
             case protocol.CommitBatch():
                 batch_number = self._commit_batch(request, self.ingest.close_attempt(request.attempt_id))

@@ -53,8 +53,8 @@ class IndexedEntry:
 
     @functools.cached_property
     def _user_buckets(self) -> np.ndarray:
-        prefixes = np.concatenate([np.empty(0, np.uint32), *(item["user_prefix"] for item in self._tombstones)])
-        return prefixes % _USER_BUCKET_COUNT
+        prefixes = (item["user_prefix"] % _USER_BUCKET_COUNT for item in self._tombstones)
+        return np.concatenate([np.empty(0, np.uint32), *prefixes])
 
     def _select_rows(self, rows: np.ndarray) -> LedgerEntry:
         """`rows` are ascending."""
