@@ -7,6 +7,7 @@ import os
 import ssl
 import subprocess
 import sys
+import tempfile
 from pathlib import Path
 
 import aiohttp
@@ -18,6 +19,7 @@ from expunge.config import NodeConfig, Secrets
 from expunge.services.process_group import ProcessGroup
 from expunge.storage.quorum_view import QUORUM_FILE_NAME, read_quorum_file
 from faults import namespaces
+from faults.backends import Bucket
 from faults.cluster import Node
 from faults.commands import create_environment, run_command
 from faults.workload import RecoveryError
@@ -44,7 +46,7 @@ slots_per_node = 1
 [cluster]
 seeds = {seeds}
 secrets_file = "secrets.json"
-ledger_archive = "ledger-archive"
+{storage_keys}
 replaced_volumes_are_destroyed = true
 [cluster.tls]
 ca_file = "tls/ca.pem"
@@ -56,11 +58,11 @@ key_file = "tls/key.pem"
 class Platform:
     """It needs private network and mount namespaces. All nodes have one configuration, which never changes."""
 
-    def __init__(self, run_directory: Path, process_group: ProcessGroup) -> None:
+    def __init__(self, run_directory: Path, has_bucket: bool, resources: contextlib.ExitStack) -> None:
         self.run_directory = run_directory
         self.config_path = run_directory / "expunge.toml"
         self.secrets_path = run_directory / "secrets.json"
-        self._process_group = process_group
+        self._process_group = resources.enter_context(ProcessGroup())
         configs = [
             NodeConfig(f"node-{index}", f"node-{index}.{DOMAIN}", zone=f"zone-{index % ZONE_COUNT}")
             for index in range(MAX_NODE_COUNT)
@@ -79,13 +81,18 @@ class Platform:
         ]
         # Those that the platform keeps running.
         self.deployed_nodes: list[Node] = []
-        self.config_path.write_text(_CONFIG_TEMPLATE.format(seeds=[item.host for item in configs[:SEED_COUNT]]))
-        config = load_cluster_config(self.config_path)
-        # For the clients and the checker, which need the address of every node that may exist.
-        self.config = replace(config, cluster=replace(config.cluster, nodes=tuple(configs)))
         self._address_indexes = itertools.count(MAX_NODE_COUNT)
         self._hosts_path = run_directory / "hosts"
         self._create_machines()
+        self.bucket, storage_keys = None, 'ledger_archive = "ledger-archive"'
+        if has_bucket:
+            self.bucket = Bucket(run_directory / "bucket", namespaces.CLIENT_ADDRESS, resources)
+            storage_keys = f"{self.bucket.format_keys()}allow_plaintext = true"
+        seeds = [item.host for item in configs[:SEED_COUNT]]
+        self.config_path.write_text(_CONFIG_TEMPLATE.format(seeds=seeds, storage_keys=storage_keys))
+        config = load_cluster_config(self.config_path)
+        # For the clients and the checker, which need the address of every node that may exist.
+        self.config = replace(config, cluster=replace(config.cluster, nodes=tuple(configs)))
 
     def _create_machines(self) -> None:
         namespaces.create_network(node.name for node in self.nodes)
@@ -107,17 +114,17 @@ class Platform:
         subprocess.run(["ip", "-n", node.name, "address", "flush", "dev", "eth0"], check=True)
         self._write_dns_record(node, None)
 
-    async def issue_certificates(self, authority_name: str) -> Path:
-        """Return the directory with the nodes' files from that authority, which is created if it is new."""
-        directory = self.run_directory / "authorities" / authority_name
+    async def issue_certificates(self) -> Path:
+        """Return the directory with the nodes' files from a new authority."""
+        directory = Path(tempfile.mkdtemp(prefix="authority-", dir=self.run_directory))
         arguments = ["--config", self.config_path, "--output", directory, "--shared-name", f"*.{DOMAIN}"]
         await run_command(["init-certificates", *arguments], {})
         return directory / "shared"
 
     def mount_tls_files(self, certificate_directory: Path, trusted_directories: list[Path]) -> None:
         """Replace all three files at once, through a link, as a kubelet does."""
-        directory = self.run_directory / f"tls-{len(list(self.run_directory.glob('tls-*')))}"
-        directory.mkdir()
+        self.certificate_directory = certificate_directory
+        directory = Path(tempfile.mkdtemp(prefix="tls-", dir=self.run_directory))
         for name in ("certificate.pem", "key.pem"):
             (directory / name).write_bytes((certificate_directory / name).read_bytes())
         (directory / "ca.pem").write_bytes(b"".join((item / "ca.pem").read_bytes() for item in trusted_directories))
@@ -147,12 +154,13 @@ class Platform:
     async def start_node(self, node: Node) -> None:
         """Start `node` at a new address, and return once both probes have passed for MIN_READY_SECONDS."""
         address = namespaces.get_node_address(next(self._address_indexes))
-        subprocess.run(["ip", "-n", node.name, "address", "add", f"{address}/24", "dev", "eth0"], check=True)
+        command = ["ip", "-n", node.name, "address", "add", f"{address}/24", "dev", "eth0"]
+        await asyncio.to_thread(subprocess.run, command, check=True)
         if node not in self.deployed_nodes:
             self.deployed_nodes.append(node)
-        node.start(self._process_group, "--zone", node.config.zone)
+        await asyncio.to_thread(node.start, self._process_group, "--zone", node.config.zone)
         await asyncio.sleep(DNS_DELAY_SECONDS)
-        self._write_dns_record(node, address)
+        await asyncio.to_thread(self._write_dns_record, node, address)
         loop = asyncio.get_running_loop()
         unready_time = loop.time()
         while loop.time() < unready_time + MIN_READY_SECONDS:
@@ -164,20 +172,38 @@ class Platform:
 
     async def stop_node(self, node: Node, is_crash: bool = False) -> None:
         """After a crash, no peer gets the end of its connections."""
-        if not is_crash:
-            await node.stop()
-        self._release_address(node)
-        await node.kill()
+
+        async def stop_processes() -> None:
+            if not is_crash:
+                await node.stop()
+            self._release_address(node)
+            await node.kill()
+
+        # Listing a node's processes reads all of /proc, which must not block the clients' event loop.
+        await asyncio.to_thread(asyncio.run, stop_processes())
+
+    def list_supervisor_pids(self) -> list[int]:
+        return [process.pid for node in self.deployed_nodes for process in node.list_processes()[:1]]
+
+    async def list_nodes_accepting(self, token: str) -> list[Node]:
+        urls = {node: f"{self.get_url(node, 'gateway')}/v1/predictors" for node in self.deployed_nodes}
+        return [node for node, url in urls.items() if await self._fetch_status(url, token) != 401]
 
     async def _is_ready(self, node: Node) -> bool:
+        urls = [f"{self.get_url(node, service)}/health/ready" for service in ("predictor", "gateway")]
+        return {await self._fetch_status(url) for url in urls} == {200}
+
+    async def _fetch_status(self, url: str, token: str | None = None) -> int | None:
+        """Return the HTTP status of a GET on a new connection, or None without a response."""
         context = ssl.create_default_context(cafile=self.config.cluster.tls.ca_file)
+        headers = {"Authorization": f"Bearer {token}"} if token else {}
         with contextlib.suppress(aiohttp.ClientError, OSError):
-            async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(total=2)) as session:
-                for service in ("predictor", "gateway"):
-                    async with session.get(f"{self.get_url(node, service)}/health/ready", ssl=context) as response:
-                        response.raise_for_status()
-                return True
-        return False
+            async with (
+                aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(total=2)) as session,
+                session.get(url, headers=headers, ssl=context) as response,
+            ):
+                return response.status
+        return None
 
     async def close(self) -> None:
         for node in self.nodes:

@@ -3,6 +3,7 @@
 import json
 import re
 import shutil
+import socket
 
 from tests.support.commands import get_json_output
 from tests.support.disks import create_canary
@@ -65,3 +66,16 @@ def test_seeds_found_one_cluster_and_never_an_empty_one_over_it(tmp_path):
         for name in "abc":
             cluster.stop_node(name)
             assert not (cluster.get_data_directory(name) / "quorum.json").exists()
+
+
+def test_listed_node_with_an_empty_disk_waits_for_its_bucket_until_it_is_stopped(tmp_path):
+    with socket.socket() as closed_port:
+        closed_port.bind(("127.0.0.1", 0))
+        table = (
+            f'[cluster.ledger_archive]\nendpoint = "http://127.0.0.1:{closed_port.getsockname()[1]}"\n'
+            'bucket = "archive"\naccess_key_id = "id"\nsecret_access_key = "key"\n'
+        )
+        with MachineCluster(tmp_path, extra_tables=table) as cluster:
+            cluster.launch_nodes("a")
+            wait_until(lambda: "waiting to start" in cluster.get_journal_path("a").read_text())
+            cluster.stop_node("a")
