@@ -1,83 +1,73 @@
-"""Print the CPU time of each kind of job on one shard, with each variant of the data path by itself.
+"""Print the least and the median CPU time of each kind of job on one shard of `medium`, and the digest of the wave.
 
 Objects are files, verified as in a trainer. Durable writes are hashed and then dropped, because stores perform them.
-Run it from the repository root: python -m journal.experiments.job_cost --records 236000 --processes 32
+Commit 64742d8f has the variants of journal/decisions/job-data-path.md.
+Run it from the repository root: python -m journal.experiments.job_cost wave --processes 24 --profile
 """
 
 import argparse
-import contextlib
+import cProfile
+import ctypes
 import multiprocessing
-import os
-import random
+import pstats
 import statistics
 import tempfile
 import time
 from pathlib import Path
-from unittest import mock
 
-import msgspec
 import numpy as np
 import pyarrow as pa
-from expunge.services.trainer.segment_patches import SegmentPatcher
+from msgspec.structs import replace
 
-from expunge.config import ModelConfig, NodeConfig, TrainingSpecification
+from benchmarks.several_labels import RECORDS_PER_SHARD, WAVE_USERS_PER_SHARD, iterate_records
+from expunge.config import EnsembleConfig, ModelConfig, NodeConfig, TrainingSpecification
 from expunge.data.records.schema import validate_records
-from expunge.files.synthetic import SyntheticData
+from expunge.files.synthetic import FULL_RECORD_COUNT, SyntheticData
 from expunge.formats import ObjectReference
 from expunge.models.registry import load_model
 from expunge.services import object_access
-from expunge.storage.objects.interface import compute_digest
 from expunge.storage.objects.local_objects import LocalObjects
 from expunge.training.jobs import run_job
 from expunge.training.objects import create_completed_future
 from expunge.training.slice_training import train_table
-from journal.experiments.job_variants import VARIANTS
-from tests.support.in_memory_shard import ONE_SHARD, InMemoryShard
+from tests.support.in_memory_shard import InMemoryShard
 
 
 class FileAccess(object_access.LocalObjectAccess):
     def __init__(self, directory: str) -> None:
         super().__init__(None, None, LocalObjects(None, NodeConfig("node", "127.0.0.1"), directory), None, True)
-        self.rewritten_sizes = np.zeros(2)
-        self.directory = Path(directory, "objects")
+        self.directory, self.pack_bytes = Path(directory, "objects"), 0
 
-    def start_put(self, key, data, *, is_durable=True):
-        (self.directory / key).write_bytes(data)
-        return create_completed_future(ObjectReference(key, len(data), compute_digest(data), "node"))
-
-    def start_put_group(self, objects):
-        for reference, data in objects if self._patcher else ():
-            self.rewritten_sizes += [
-                len(data),
-                len(msgspec.msgpack.encode(self._patcher.create_patch(reference, data))),
-            ]
+    def start_put_group(self, *arguments):
         return create_completed_future(None)
 
-    def start_put_model(self, reference, data):
-        return create_completed_future(None)
+    start_put_model = start_put_group
 
-    def open_pack(self, key, is_droppable=False):
-        def finish_pack(buffer):
-            reference = ObjectReference(key, buffer.mapping.tell(), b"", "node")
-            self._local_objects.release_buffer(buffer)
-            return create_completed_future(reference)
+    async def put_buffer(self, key, buffer):
+        self.pack_bytes += buffer.mapping.tell()
+        return ObjectReference(key, buffer.mapping.tell(), b"", "node")
 
-        return object_access._SharedPackWriter(self._local_objects.take_buffer(), finish_pack)
+    def start_operation(self, coroutine):
+        self._local_objects.put_buffer = self.put_buffer
+        try:
+            coroutine.send(None)
+        except StopIteration as end:
+            return create_completed_future(end.value)
 
 
-def create_jobs(record_count: int) -> tuple[InMemoryShard, pa.Table, dict]:
-    synthetic, shard = SyntheticData(record_count / 3e8, 0), InMemoryShard(specification)
-    table = validate_records(pa.concat_tables(synthetic.iterate_chunks()), ONE_SHARD.ensemble).combine_chunks()
-    shard.ingest(table)
+def create_jobs() -> tuple[InMemoryShard, pa.Table, dict]:
+    synthetic = SyntheticData(RECORDS_PER_SHARD / FULL_RECORD_COUNT, 0, ensemble.label_names)
+    table = pa.concat_tables(iterate_records(synthetic, ensemble.label_names))
+    table, shard = validate_records(table, ensemble).combine_chunks(), InMemoryShard(specification)
+    newest_rows = np.argsort(table["created_at"].to_numpy())[-480:]
+    shard.ingest(table.take(np.setdiff1d(np.arange(len(table)), newest_rows)))
     jobs = {"import": shard.create_job("train")}
-    for round_number in range(2):
+    for rows in np.array_split(newest_rows, 2):
         shard.train()
-        for number in range(8):
-            shard.ingest(synthetic.generate_live(2, 8 * round_number + number))
+        for batch_rows in np.array_split(rows, 8):
+            shard.ingest(table.take(batch_rows))
     jobs["ingest"] = shard.create_job("train")
-    shard.train()
-    jobs["audit"] = shard.create_job("audit")
-    user_ids = np.random.default_rng(0).choice(synthetic.user_count, min(390, synthetic.user_count // 18))
+    user_ids = np.random.default_rng(0).choice(synthetic.user_count, WAVE_USERS_PER_SHARD)
     for number, part in enumerate(np.array_split(user_ids, 3)):
         shard.erase(**{f"e{number}": list(map(str, part))})
     jobs["wave"] = shard.create_job("train")
@@ -85,51 +75,47 @@ def create_jobs(record_count: int) -> tuple[InMemoryShard, pa.Table, dict]:
     return shard, table, jobs | {"rewrite": shard.create_job("rewrite")}
 
 
-def measure_cases(_: int) -> list[float]:
+def measure_cases(process_index: int) -> list[list[float]]:
     with tempfile.TemporaryDirectory(prefix="job-cost-") as directory:
-        access, durations = FileAccess(directory), {case: [] for case in arguments.cases}
+        access, durations, profile = FileAccess(directory), {case: [] for case in arguments.cases}, cProfile.Profile()
         for key, data in shard.objects.data.items():
             (access.directory / key).parent.mkdir(parents=True, exist_ok=True)
             (access.directory / key).write_bytes(data)
-        # In a fixed order, the position of a case changed its time by a tenth.
-        cases = arguments.cases * arguments.repeats
-        for case in random.Random(0).sample(cases, len(cases)):
-            kind, _, variant = case.partition(":")
-            with contextlib.ExitStack() as patches:
-                for target, value in VARIANTS[variant].items():
-                    patches.enter_context(mock.patch(f"expunge.{target}", value))
-                if kind != "kernel":
-                    job = type(jobs[kind])(10**6, jobs[kind].kind, jobs[kind].snapshot)
-                    access._patcher = SegmentPatcher() if job.kind == "rewrite" else None
-                    context = shard.create_context(job, model=model)
-                    object.__setattr__(context, "objects", access)
-                barrier.wait()
-                start_time = time.thread_time()
-                train_table(model, model.create_state(), table) if kind == "kernel" else run_job(context)
-                durations[case].append(time.thread_time() - start_time)
-                barrier.wait()
-            for path in access.directory.glob(f"*/{10**6}-*"):
-                os.unlink(path)
-        if arguments.cases == ["rewrite"]:
-            print(f"patches / objects: {access.rewritten_sizes[1] / access.rewritten_sizes[0]:.3f}")
-        return [statistics.median(values) for values in durations.values()]
+        barrier.wait()
+        time.sleep(0.15 * process_index / arguments.processes)  # The jobs of a wave are not in step.
+        for case in arguments.cases * arguments.repeats:
+            if case != "kernel":
+                context = shard.create_context(replace(jobs[case], attempt_id=10**6), model=model)
+                object.__setattr__(context, "objects", access)
+            if arguments.profile and process_index == 0:
+                profile.enable()
+            start_time = time.thread_time()
+            report = train_table(model, model.create_state(), table, ensemble) if case == "kernel" else run_job(context)
+            durations[case].append(1000 * (time.thread_time() - start_time))
+            profile.disable()
+            if case == "wave" and process_index == 0 and len(durations[case]) == 1:
+                print(f"digest {report.model.weights_digest.hex()[:6]}, {access.pack_bytes / 1e6:.0f} MB;", end=" ")
+        if arguments.profile and process_index == 0:
+            rows = sorted(pstats.Stats(profile).stats.items(), key=lambda item: -item[1][2])[:45]
+            print(*(f"{name[-26:]} {1000 * row[2] / arguments.repeats:.1f};" for (*_, name), row in rows))
+        print(end="", flush=True)
+        return [[min(values), statistics.median(values)] for values in durations.values()]
 
 
 parser = argparse.ArgumentParser(description=__doc__)
-parser.add_argument("cases", nargs="*", default=["kernel", "wave", "ingest", "rewrite", "audit", "import"])
-parser.add_argument("--model", default="logistic")
-parser.add_argument("--records", type=int, default=236_000)
+parser.add_argument("cases", nargs="*", default=["kernel", "wave", "ingest", "rewrite", "import"])
+parser.add_argument("--labels", type=int, default=0)
 parser.add_argument("--processes", type=int, default=1)
-parser.add_argument("--repeats", type=int, default=7)
+parser.add_argument("--repeats", type=int, default=11)
+parser.add_argument("--profile", action="store_true", help="print the milliseconds of each function by itself")
 arguments = parser.parse_args()
-specification = TrainingSpecification(
-    ONE_SHARD.ensemble, ModelConfig(arguments.model, version=2 if arguments.model == "subword" else 1)
-)
-model, (shard, table, jobs) = load_model(specification), create_jobs(arguments.records)
+for parameter, value in ((-3, 8 * 1024**2), (-1, 160 * 1024**2)):  # As in `role_process.py`.
+    ctypes.CDLL(None).mallopt(parameter, value)
+ensemble = EnsembleConfig(shard_count=1, label_names=tuple(f"category-{index}" for index in range(arguments.labels)))
+specification = TrainingSpecification(ensemble, ModelConfig("subword", version=2))
+model, (shard, table, jobs) = load_model(specification), create_jobs()
 barrier = multiprocessing.Barrier(arguments.processes)
 with multiprocessing.get_context("fork").Pool(arguments.processes) as pool:
     results = pool.map(measure_cases, range(arguments.processes), 1) if arguments.processes > 1 else [measure_cases(0)]
-print(
-    "; ".join(f"{case} {1000 * mean:.1f}" for case, mean in zip(arguments.cases, np.mean(results, 0), strict=True)),
-    "ms",
-)
+means = zip(arguments.cases, np.mean(results, 0), strict=True)
+print("; ".join(f"{case} {least:.1f}/{median:.1f}" for case, (least, median) in means), "ms")

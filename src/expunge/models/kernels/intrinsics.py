@@ -181,9 +181,13 @@ def find_number_bytes(builder, address):
     return _convert_to_mask(builder, builder.or_(_match_range(builder, chunk, "0", 10), is_dollar))
 
 
+def _has_feature(name):
+    """All variants of an intrinsic give the same result. Numba's cache is specific to the CPU's features."""
+    return f"+{name}" in cpu_target.target_context.codegen().magic_tuple()[2].split(",")
+
+
 def _has_compression():
-    """Both variants of an intrinsic give the same result. Numba's cache is specific to the CPU's features."""
-    return "+avx512vbmi2" in cpu_target.target_context.codegen().magic_tuple()[2].split(",")
+    return _has_feature("avx512vbmi2")
 
 
 def _compress_vector(builder, vector, mask):
@@ -192,13 +196,34 @@ def _compress_vector(builder, vector, mask):
     return call_function(builder, name, vector.type, vector, vector, conditions)
 
 
+def _load_bit_positions(builder, mask, offset):
+    """Return the byte of `mask` from bit `offset` on, and 8 bytes that start with the index of each of its set bits."""
+    table = builder.ptrtoint(_get_bit_position_table(builder.module), mask.type)
+    byte = builder.and_(builder.lshr(mask, mask.type(offset)), mask.type(0xFF))
+    return byte, load_value(builder, builder.add(table, builder.mul(byte, byte.type(8))), ir.VectorType(_BYTE, 8))
+
+
+def _permute_group(builder, group, indexes):
+    """Return the elements `indexes` of 8 bytes or 32-bit words, with an instruction of AVX2."""
+    if group.type.element != _BYTE:
+        return call_function(builder, "llvm.x86.avx2.permd", group.type, group, builder.zext(indexes, group.type))
+    group, indexes = (shuffle_vectors(builder, item, item.type(None), range(16)) for item in (group, indexes))
+    group = call_function(builder, "llvm.x86.ssse3.pshuf.b.128", group.type, group, indexes)
+    return shuffle_vectors(builder, group, group, range(8))
+
+
 def _compress_in_steps(builder, source_address, mask, target_address, vector_type):
     """This has no branch: each element is stored, and the next one overwrites it unless it is selected."""
     size = vector_type.element.width // 8
-    for lane in range(vector_type.count):
-        store_value(builder, target_address, load_value(builder, source_address, vector_type.element, lane * size))
-        bit = builder.and_(builder.lshr(mask, mask.type(lane)), mask.type(1))
-        target_address = builder.add(target_address, builder.mul(bit, bit.type(size)))
+    for lane in range(0, vector_type.count, 8 if _has_feature("avx2") else 1):
+        if _has_feature("avx2"):
+            bits, indexes = _load_bit_positions(builder, mask, lane)
+            group = load_value(builder, source_address, ir.VectorType(vector_type.element, 8), lane * size)
+            store_value(builder, target_address, _permute_group(builder, group, indexes))
+        else:
+            bits = builder.and_(builder.lshr(mask, mask.type(lane)), mask.type(1))
+            store_value(builder, target_address, load_value(builder, source_address, vector_type.element, lane * size))
+        target_address = builder.add(target_address, builder.mul(builder.ctpop(bits), bits.type(size)))
 
 
 @define_intrinsic(types.none(int64, uint64, int64))
@@ -249,10 +274,8 @@ def store_bit_positions(builder, address, mask, first_position):
         with builder.if_then(builder.icmp_unsigned(">", builder.ctpop(mask), mask.type(32)), likely=False):
             store_positions(builder.add(address, address.type(4 * 32)), halves[1], 0)
         return
-    table = builder.ptrtoint(_get_bit_position_table(builder.module), address.type)
     for offset in range(0, FOLD_SIZE, 8):
-        byte = builder.and_(builder.lshr(mask, mask.type(offset)), mask.type(0xFF))
-        indexes = load_value(builder, builder.add(table, builder.mul(byte, byte.type(8))), ir.VectorType(_BYTE, 8))
+        byte, indexes = _load_bit_positions(builder, mask, offset)
         store_positions(address, indexes, offset)
         address = builder.add(address, builder.mul(builder.ctpop(byte), byte.type(4)))
 
