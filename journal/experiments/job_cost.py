@@ -111,7 +111,8 @@ parser.add_argument("--profile", action="store_true", help="print the millisecon
 arguments = parser.parse_args()
 for parameter, value in ((-3, 8 * 1024**2), (-1, 160 * 1024**2)):  # As in `role_process.py`.
     ctypes.CDLL(None).mallopt(parameter, value)
-ensemble = EnsembleConfig(shard_count=1, label_names=tuple(f"category-{index}" for index in range(arguments.labels)))
+label_names = tuple(f"category-{index}" for index in range(arguments.labels))
+ensemble = EnsembleConfig(shard_count=1, aggregation="count_weighted", label_names=label_names)
 specification = TrainingSpecification(ensemble, ModelConfig("subword", version=2))
 model, (shard, table, jobs) = load_model(specification), create_jobs()
 barrier = multiprocessing.Barrier(arguments.processes)
