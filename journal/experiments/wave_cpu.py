@@ -1,4 +1,4 @@
-"""Print the CPU time and the disk writes of each role for one full-size shard, in a wave and in its purge.
+"""Print the CPU time and the wake-ups of each role for one full-size shard, in a wave and in its purge.
 
 It sends no predictions, and checks the result only by an audit. It uses the harness of the current directory, so that
 it also measures an older checkout: PYTHONPATH=src:. python PATH/wave_cpu.py
@@ -32,10 +32,11 @@ except ImportError:
 def sample_counters() -> Counter:
     counters = Counter()
     for role, process in processes:
-        threads = Path(f"/proc/{process.pid}/task").glob("*/schedstat")
-        counters[f"{role}_ms"] += sum(int(path.read_text().split()[0]) for path in threads) / 1e6
+        for path in Path(f"/proc/{process.pid}/task").glob("*/schedstat"):
+            counters[f"{role}_ms"] += int(path.read_text().split()[0]) / 1e6
+            status = path.with_name("status").read_text()
+            counters[f"{role}_wakeups"] += int(status.partition("\nvoluntary_ctxt_switches:")[2].split()[0])
         counters[f"{role}_faults"] += int(Path(f"/proc/{process.pid}/stat").read_text().rpartition(")")[2].split()[7])
-        counters["disk_MB"] += process.io_counters().write_bytes / 1e6
     counters["wall_ms"] = 1000 * time.monotonic()
     return counters
 
@@ -59,11 +60,15 @@ def measure_stage(stage: str):
 
 
 async def run_waves() -> None:
-    users = iter(np.random.default_rng(0).permutation(synthetic.user_count) + 1)
+    user_ids = np.arange(synthetic.user_count) + 1
+    users = iter(np.random.default_rng(0).permutation(user_ids[-round(len(user_ids) * arguments.newest_share) :]))
     async with GatewayClient(endpoints) as gateway:
         time.sleep(arguments.settle_seconds)
-        for _ in range(arguments.waves):
+        for wave_number in range(arguments.waves):
             user_ids = [str(next(users)) for _ in range(arguments.users * arguments.shards)]
+            if arguments.live_records:
+                with endpoints.create_client() as client:
+                    client.ingest(synthetic.generate_live(arguments.live_records * arguments.shards, wave_number).to_pylist())
             with measure_stage("wave"):
                 trace = await gateway.erase(msgspec.json.encode({"user_ids": user_ids}), "retrained")
             with measure_stage("purge"):
@@ -76,7 +81,9 @@ parser.add_argument("--model", default="subword")
 parser.add_argument("--shards", type=int, default=16)
 parser.add_argument("--records", type=int, default=244_000, help="of each shard")
 parser.add_argument("--users", type=int, default=122, help="erased from each shard")
+parser.add_argument("--live-records", type=int, default=0, help="ingested for each shard before each wave")
 parser.add_argument("--slots", type=int, default=1, help="of each of the three nodes")
+parser.add_argument("--newest-share", type=float, default=1, help="of the users, from which the waves draw")
 parser.add_argument("--waves", type=int, default=3)
 parser.add_argument("--settle-seconds", type=float, default=8)
 parser.add_argument("--pause-seconds", type=float, default=1, help="25 includes the checkpoints' writes")
