@@ -7,6 +7,8 @@ those labels in row 0, and a row has `row_bytes`.
 
 # mypy: disable-error-code="no-untyped-def, no-untyped-call, untyped-decorator"
 
+import functools
+
 from llvmlite import ir
 from numba import int64, types
 from numba.core import cgutils
@@ -18,6 +20,8 @@ from expunge.models.kernels.subword_rows import compute_updated_rows
 GROUP_SIZE = LANE_COUNT // 2
 # A sum of this many 16-bit weights fits int32.
 MAX_SUMMED_COUNT = 2**15
+# A sum reads this many indexes at a time, so that its number of iterations is predictable.
+SUM_STEP_SIZE = 8
 _INT64 = ir.IntType(64)
 _GROUP = ir.VectorType(INT32, GROUP_SIZE)
 
@@ -34,9 +38,14 @@ def _join_groups(builder, first, second):
     return Lanes(builder, _shuffle(builder, first, second, range(LANE_COUNT)))
 
 
-def _create_label_mask(builder, label_count):
-    lanes = _GROUP(list(range(GROUP_SIZE)))
-    return builder.icmp_signed("<", lanes, _repeat_value(builder, builder.trunc(label_count, INT32)))
+def _iterate_label_masks(builder, label_count):
+    """Emit two branches. Yield None in that for a whole group, because a masked store takes 20 cycles on some CPUs."""
+    with builder.if_else(builder.icmp_signed(">=", label_count, _INT64(GROUP_SIZE))) as (whole_group, partial_group):
+        with whole_group:
+            yield None
+        with partial_group:
+            count = _repeat_value(builder, builder.trunc(label_count, INT32))
+            yield builder.icmp_signed("<", _GROUP(list(range(GROUP_SIZE))), count)
 
 
 def _locate_row(builder, table_address, row_bytes, features_address, position):
@@ -49,19 +58,47 @@ def _locate_row(builder, table_address, row_bytes, features_address, position):
 def _load_group(builder, pointer, mask, bit_count=32):
     """The lanes outside `mask` are 0, and their memory is not accessed."""
     group = ir.VectorType(ir.IntType(bit_count), GROUP_SIZE)
+    if mask is None:
+        return builder.load(builder.bitcast(pointer, group.as_pointer()), align=1)
     name = f"llvm.masked.load.v{GROUP_SIZE}i{bit_count}.p0"
     return call_function(builder, name, group, pointer, INT32(1), mask, group(0))
 
 
+def _store_group(builder, pointer, mask, group):
+    if mask is None:
+        builder.store(group, builder.bitcast(pointer, _GROUP.as_pointer()), align=1)
+    else:
+        call_function(builder, f"llvm.masked.store.v{GROUP_SIZE}i32.p0", ir.VoidType(), group, pointer, INT32(1), mask)
+
+
 def _define_sum(load_weights):
-    @define_intrinsic(types.none(int64, int64, int64, int64, int64, int64))
-    def sum_group(builder, table_address, row_bytes, label_count, features_address, feature_count, sums_address):
-        """Write GROUP_SIZE int32 sums over `feature_count` <= MAX_SUMMED_COUNT features to `sums_address`."""
-        sums, mask = cgutils.alloca_once_value(builder, _GROUP(0)), _create_label_mask(builder, label_count)
-        with cgutils.for_range(builder, feature_count) as loop:
-            _, pointer = _locate_row(builder, table_address, row_bytes, features_address, loop.index)
-            builder.store(builder.add(builder.load(sums), load_weights(builder, pointer, mask)), sums)
-        store_value(builder, sums_address, builder.load(sums))
+    @define_intrinsic(types.none(*[int64] * 7))
+    def sum_group(builder, table_address, row_bytes, label_count, features_address, count, shift, sums_address):
+        """Add the weights of 1 to MAX_SUMMED_COUNT features, times `1 << shift`, to GROUP_SIZE int64 sums."""
+
+        def load_row(position):
+            return load_weights(
+                builder, _locate_row(builder, table_address, row_bytes, features_address, position)[1], mask
+            )
+
+        sums, last_position = cgutils.alloca_once_value(builder, _GROUP(0)), builder.sub(count, _INT64(1))
+        last_start = builder.and_(last_position, _INT64(-SUM_STEP_SIZE))
+        for mask in _iterate_label_masks(builder, label_count):  # noqa: B007
+            with cgutils.for_range_slice(builder, _INT64(0), last_start, _INT64(SUM_STEP_SIZE)) as (start, _):
+                rows = [load_row(builder.add(start, _INT64(offset))) for offset in range(SUM_STEP_SIZE)]
+                builder.store(functools.reduce(builder.add, rows, builder.load(sums)), sums)
+            # The last step repeats the last feature, and the surplus is subtracted.
+            positions = (builder.add(last_start, _INT64(offset)) for offset in range(SUM_STEP_SIZE))
+            rows = [
+                load_row(call_function(builder, "llvm.smin.i64", _INT64, item, last_position)) for item in positions
+            ]
+            surplus = builder.trunc(builder.sub(builder.add(last_start, _INT64(SUM_STEP_SIZE)), count), INT32)
+            total = builder.sub(builder.load(sums), builder.mul(rows[-1], _repeat_value(builder, surplus)))
+            builder.store(functools.reduce(builder.add, rows, total), sums)
+        wide_type = ir.VectorType(_INT64, GROUP_SIZE)
+        shifts = builder.zext(_repeat_value(builder, builder.trunc(shift, INT32)), wide_type)
+        wide_sums = builder.shl(builder.sext(builder.load(sums), wide_type), shifts)
+        store_value(builder, sums_address, builder.add(load_value(builder, sums_address, wide_type), wide_sums))
 
     return sum_group
 
@@ -94,23 +131,18 @@ def update_row_group(
     in both halves, which then write the same values.
     """
     steps = load_value(builder, steps_address, ir.VectorType(ir.FloatType(), GROUP_SIZE))
-    increments, mask = load_value(builder, increments_address, _GROUP), _create_label_mask(builder, label_count)
+    increments = load_value(builder, increments_address, _GROUP)
     steps, increments = _join_groups(builder, steps, steps), _join_groups(builder, increments, increments)
     last_position = builder.sub(feature_count, _INT64(1))
-    with cgutils.for_range_slice(builder, _INT64(0), feature_count, _INT64(2)) as (position, _):
-        next_position = call_function(builder, "llvm.smin.i64", _INT64, builder.add(position, _INT64(1)), last_position)
-        features, pointers = zip(
-            *(
-                _locate_row(builder, table_address, row_bytes, features_address, item)
-                for item in (position, next_position)
-            ),
-            strict=True,
-        )
-        values = _join_groups(builder, *(_load_group(builder, pointer, mask) for pointer in pointers))
-        dithers = _join_groups(builder, *(_repeat_value(builder, feature) for feature in features)) + seed
-        rows = compute_updated_rows(values, shift, steps, increments, dithers).value
-        for half, pointer in enumerate(pointers):
-            group = _shuffle(builder, rows, rows, range(half * GROUP_SIZE, (half + 1) * GROUP_SIZE))
-            call_function(
-                builder, f"llvm.masked.store.v{GROUP_SIZE}i32.p0", ir.VoidType(), group, pointer, INT32(1), mask
-            )
+    for mask in _iterate_label_masks(builder, label_count):
+        with cgutils.for_range_slice(builder, _INT64(0), feature_count, _INT64(2)) as (first, _):
+            second = call_function(builder, "llvm.smin.i64", _INT64, builder.add(first, _INT64(1)), last_position)
+            locations = [
+                _locate_row(builder, table_address, row_bytes, features_address, item) for item in (first, second)
+            ]
+            values = _join_groups(builder, *(_load_group(builder, pointer, mask) for _, pointer in locations))
+            dithers = _join_groups(builder, *(_repeat_value(builder, feature) for feature, _ in locations)) + seed
+            rows = compute_updated_rows(values, shift, steps, increments, dithers).value
+            for half, (_, pointer) in enumerate(locations):
+                group = _shuffle(builder, rows, rows, range(half * GROUP_SIZE, (half + 1) * GROUP_SIZE))
+                _store_group(builder, pointer, mask, group)

@@ -14,7 +14,7 @@ from expunge.models.kernels.canonical_form import NgramWorkspace
 from expunge.models.kernels.changed_rows import RANGE_ARGUMENTS, mark_row
 from expunge.models.kernels.compiler import compile_kernel, declare_input, declare_output, inline_kernel
 from expunge.models.kernels.feature_codes import CODE_WEIGHTS
-from expunge.models.kernels.intrinsics import get_item_size
+from expunge.models.kernels.intrinsics import count_trailing_zeros, get_item_size
 from expunge.models.kernels.label_lanes import (
     GROUP_SIZE,
     MAX_SUMMED_COUNT,
@@ -22,6 +22,7 @@ from expunge.models.kernels.label_lanes import (
     sum_weight_group,
     update_row_group,
 )
+from expunge.models.kernels.lanes import fill_lanes
 from expunge.models.kernels.subword import (
     FEATURE_COUNT_OFFSET,
     MAX_SAMPLED_ERROR,
@@ -107,31 +108,26 @@ def _list_distinct(text: tuple[Array, Array, Array], is_listed: Array, distinct:
 
 
 @inline_kernel
-def _add_weights(table: Array, indexes: Array, value: int, group_sums: Array, sums: Array) -> None:
-    """Add `value` times each label's weights of `indexes` to `sums`, which is padded to whole groups."""
-    label_count = table.shape[1]
+def _add_weights(table: Array, indexes: Array, shift: int, sums: Array) -> None:
+    """Add each label's weights of `indexes`, times `1 << shift`, to `sums`, which is padded to whole groups."""
+    label_count, item_size = table.shape[1], get_item_size(table)
     for first_label in range(0, label_count, GROUP_SIZE):
-        address, row_bytes = table.ctypes.data + table.itemsize * first_label, table.itemsize * label_count
+        group = get_address(table, first_label), item_size * label_count, label_count - first_label
         for start in range(0, len(indexes), MAX_SUMMED_COUNT):
-            features, count = get_address(indexes, start), min(len(indexes) - start, MAX_SUMMED_COUNT)
-            if get_item_size(table) == 2:
-                sum_weight_group(
-                    address, row_bytes, label_count - first_label, features, count, get_address(group_sums, 0)
-                )
+            features = get_address(indexes, start), min(len(indexes) - start, MAX_SUMMED_COUNT)
+            if item_size == 2:
+                sum_weight_group(*group, *features, shift, get_address(sums, first_label))
             else:
-                sum_row_group(
-                    address, row_bytes, label_count - first_label, features, count, get_address(group_sums, 0)
-                )
-            for lane in range(GROUP_SIZE):
-                sums[np.uint64(first_label + lane)] += value * group_sums[lane]
+                sum_row_group(*group, *features, shift, get_address(sums, first_label))
 
 
 @inline_kernel
-def _sum_weights(table: Array, words: Array, ngrams: Array, group_sums: Array, sums: Array) -> float:
+def _sum_weights(table: Array, words: Array, ngrams: Array, sums: Array) -> float:
     """Write the sums of weights times values, and return the factor that normalizes them."""
-    sums.fill(0)
-    _add_weights(table, words, 2, group_sums, sums)
-    _add_weights(table, ngrams, 1, group_sums, sums)
+    for first_label in range(0, len(sums), GROUP_SIZE):
+        fill_lanes(get_address(sums, first_label), np.uint32(0))
+    _add_weights(table, words, 1, sums)
+    _add_weights(table, ngrams, 0, sums)
     return compute_feature_value(len(words) + len(ngrams) + FEATURE_COUNT_OFFSET)
 
 
@@ -177,15 +173,27 @@ def _count_record(totals: Array, labels: Array, weight: float, importances: Arra
 def _sample_labels(
     bias: Array, totals: Array, labels: Array, sums: Array, scale: float, value: float, seed: int, importances: Array
 ) -> None:
-    """As `_sample_record` of `subword.py`. All labels share one draw, so that they mostly omit the same records."""
+    """As `_sample_record` of `subword.py`. All labels share one draw, so that they mostly omit the same records.
+
+    Which labels are known is unpredictable, so the first loop has no branch. It lists those that need the sigmoid.
+    """
     draw = compute_draw(seed)
     logit_limit = compute_logarithm_bound(draw * MAX_SAMPLED_ERROR)
-    for index in range(np.uint64(len(labels))):
-        if labels[index] == 0 and totals[index, NEGATIVE_COUNT] > UNSAMPLED_RECORD_COUNT:
+    for first_label in range(0, len(labels), 64):
+        undecided = np.uint64(0)
+        for bit in range(np.uint64(min(len(labels) - first_label, 64))):
+            index = np.uint64(first_label) + bit
+            negative_count = totals[index, NEGATIVE_COUNT]
+            is_sampled = (labels[index] == 0) & (negative_count > UNSAMPLED_RECORD_COUNT)
+            is_low = bias[index, 0] + sums[index] * scale * value < logit_limit
+            is_omitted = is_low & (draw >= compute_min_probability(negative_count))
+            importances[index] *= not is_sampled
+            undecided |= np.uint64(is_sampled & (not is_omitted)) << bit
+        while undecided:
+            index = np.uint64(first_label + count_trailing_zeros(undecided))
+            undecided &= undecided - np.uint64(1)
             logit = bias[index, 0] + sums[index] * scale * value
-            min_probability = compute_min_probability(totals[index, NEGATIVE_COUNT])
-            is_omitted = draw >= min_probability and logit < logit_limit
-            importances[index] = 0.0 if is_omitted else compute_importance(logit, draw, min_probability)
+            importances[index] = compute_importance(logit, draw, compute_min_probability(totals[index, NEGATIVE_COUNT]))
 
 
 @inline_kernel
@@ -201,21 +209,21 @@ def _train_block(
 ) -> None:
     """`changed_rows` is empty if no row needs a mark."""
     (rows, bias, totals), (features, has_features, all_labels, record_weights) = state, records
-    extra, is_listed, distinct, group_sums, sums, importances, steps, increments = buffers
+    extra, is_listed, distinct, sums, importances, steps, increments = buffers
     label_count = rows.shape[1]
     for row in range(text_count):
         labels, weight = all_labels[first_row + row], np.float64(record_weights[first_row + row])
         text = _list_text(workspaces, row, features, has_features, first_row + row, extra, len(rows) - 1)
         seed = compute_seed(workspaces[0], workspaces[1], row) if len(text[0]) else 0
         if _count_record(totals, labels, weight, importances) and len(text[0]):
-            _sum_weights(rows, text[0], text[2], group_sums, sums)
-            _add_weights(rows, text[1], 2, group_sums, sums)
+            _sum_weights(rows, text[0], text[2], sums)
+            _add_weights(rows, text[1], 1, sums)
             value = compute_feature_value(len(text[0]) + len(text[1]) + len(text[2]) + FEATURE_COUNT_OFFSET)
             _sample_labels(bias, totals, labels, sums, weight_scale, value, seed, importances)
         if not importances.any():
             continue
         words, ngrams = _list_distinct(text, is_listed, distinct)
-        value = _sum_weights(rows, words, ngrams, group_sums, sums)
+        value = _sum_weights(rows, words, ngrams, sums)
         for index in range(label_count):
             steps[index] = increments[index] = 0
             importance = importances[index] * weight
@@ -264,11 +272,7 @@ def train_texts(
     mask, label_count, lane_count = len(rows) - 1, rows.shape[1], -(-rows.shape[1] // GROUP_SIZE) * GROUP_SIZE
     extra, is_listed = np.empty(features.shape[1], np.uint32), np.zeros(len(rows) // 64, np.uint64)
     distinct = np.empty(len(workspaces[1][0]) + len(extra), np.uint32)
-    group_sums, sums, importances = (
-        np.empty(GROUP_SIZE, np.int32),
-        np.empty(lane_count, np.int64),
-        np.empty(label_count),
-    )
+    sums, importances = np.empty(lane_count, np.int64), np.empty(label_count)
     steps, increments = np.zeros(lane_count, np.float32), np.zeros(lane_count, np.int32)
     marks_all_rows = ranges[-1, 1] - ranges[0, 0] >= MIN_RECORDS_TO_MARK_ALL_ROWS
     if marks_all_rows:
@@ -285,7 +289,7 @@ def train_texts(
                 (rows, bias, totals),
                 (features, has_features, labels, record_weights),
                 workspaces,
-                (extra, is_listed, distinct, group_sums, sums, importances, steps, increments),
+                (extra, is_listed, distinct, sums, importances, steps, increments),
                 first_row,
                 text_count,
                 weight_scale,
@@ -306,11 +310,11 @@ def _compute_logits(
     text_count: int,
     logits: Array,
 ) -> None:
-    extra, is_listed, distinct, group_sums, sums = buffers
+    extra, is_listed, distinct, sums = buffers
     for row in range(text_count):
         text = _list_text(workspaces, row, features[0], features[1], first_row + row, extra, len(weights) - 1)
         words, ngrams = _list_distinct(text, is_listed, distinct)
-        value = _sum_weights(weights, words, ngrams, group_sums, sums)
+        value = _sum_weights(weights, words, ngrams, sums)
         for index in range(len(bias)):
             logits[first_row + row, index] = bias[index] + sums[index] * scale * value
 
@@ -338,12 +342,12 @@ def evaluate_texts(
     )
     extra, is_listed = np.empty(features.shape[1], np.uint32), np.zeros(len(weights) // 64, np.uint64)
     distinct = np.empty(len(workspaces[1][0]) + len(extra), np.uint32)
-    group_sums, sums = np.empty(GROUP_SIZE, np.int32), np.empty(len(bias) + GROUP_SIZE, np.int64)
+    sums = np.empty(-(-len(bias) // GROUP_SIZE) * GROUP_SIZE, np.int64)
     first_row = 0
     while first_row < len(results):
         text_count = hash_block_features(data, offsets, character_table, first_row, workspaces[0], workspaces[1])
         _mask_indexes(workspaces, text_count, mask)
-        buffers = extra, is_listed, distinct, group_sums, sums
+        buffers = extra, is_listed, distinct, sums
         _compute_logits(
             weights, scale, bias, (features, has_features), workspaces, buffers, first_row, text_count, results
         )
