@@ -95,12 +95,13 @@ def run_benchmark(
     shard_count: int = 8,
     repeat_count: int = 3,
     rate: float = 13_000,
+    texts_per_request: int = 1,
     seed: int = 0,
 ) -> None:
     """Print one line of JSON for each run, and then the ratios of the medians to those of the first cluster."""
     data = SyntheticData(shard_count * RECORDS_PER_SHARD / FULL_RECORD_COUNT, seed)
     user_ids = data.select_wave("uniform", (repeat_count + 1) * shard_count * WAVE_USERS_PER_SHARD)
-    bodies = create_predict_bodies(data.generate_held_out(50_000)["text"].to_pylist())
+    bodies = create_predict_bodies(data.generate_held_out(50_000)["text"].to_pylist(), texts_per_request)
     cases = [(count, bits) for count in label_counts for bits in (index_bits if count else (18,))]
     results: dict[tuple[int, int], list[dict[str, float]]] = {case: [] for case in cases}
     with ExitStack() as stack:

@@ -46,8 +46,9 @@ MAX_CLUSTER_VERSION = 1
 CONTROL_STATE_FORMAT = Format(7)
 
 # Objects, which any node may read.
-# Batch version 3 and segment version 2 have named labels, and are written only for records that need them.
+# Batch version 3 has named labels, and is written only for records that need them.
 BATCH_FORMAT = Format(3)
+# Version 1 is a Parquet file. Version 2 has rows that a purge can clear.
 SEGMENT_FORMAT = Format(2)
 # Version 3 has checksums of segments and of checkpoint blocks.
 MANIFEST_FORMAT = Format(3)

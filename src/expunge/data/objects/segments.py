@@ -21,6 +21,7 @@ from typing import Annotated, Protocol
 import msgspec
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 from blake3 import blake3
 
 from expunge.config import EnsembleConfig
@@ -276,7 +277,7 @@ class RowSegmentReader:
         word_starts = self._filter_offset + 8 * _find_unused_entries(self._user_indexes, rows)
         ranges.append(np.column_stack([word_starts, word_starts + 8]))
         if "labels" in self._header.fields:
-            value_sizes = np.array([len(value) for value in self._list_label_values()])
+            value_sizes = np.asarray(pc.binary_length(self._read_label_values()))
             value_ends = self._labels_offset + np.cumsum(value_sizes + 1) - 1
             indexes = _find_unused_entries(self._read_field("labels"), rows)
             ranges.append(np.column_stack([value_ends - value_sizes, value_ends])[indexes])
@@ -286,8 +287,9 @@ class RowSegmentReader:
         """Return the size of all rows, including the cleared ones."""
         return len(self.data) - self._rows_offset - PADDING_BYTES
 
-    def _list_label_values(self) -> list[bytes]:
-        return self.data[self._labels_offset : self._rows_offset].tobytes().split(b"\n")
+    def _read_label_values(self) -> pa.Array:
+        text = self.data[self._labels_offset : self._rows_offset].tobytes().decode()
+        return pc.split_pattern(pa.array([text], pa.large_string()), "\n").values
 
     def _read_field(self, name: str) -> np.ndarray:
         return np.asarray(packed_rows.read_field(self.data, self._starts, self._fields, self._field_names.index(name)))
@@ -312,8 +314,9 @@ class RowSegmentReader:
             case "label":
                 return self._create_array(name, pa.int8(), self._labels)
             case "labels":
-                values = [value.strip(b"\0").decode() or None for value in self._list_label_values()]
-                return pa.DictionaryArray.from_arrays(self._read_field(name), pa.array(values, pa.large_string()))
+                values = self._read_label_values()
+                values = pc.if_else(pc.starts_with(values, "{"), values, None)  # The others are empty or cleared.
+                return pa.DictionaryArray.from_arrays(self._read_field(name), values)
             case "user_hash":
                 return create_hash_column(self._users.take(self._user_indexes, axis=0))
             case "record_hash":

@@ -17,6 +17,7 @@ from collections import Counter, defaultdict
 from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from typing import TypeVar
 
 from msgspec.structs import replace
 
@@ -45,6 +46,9 @@ _SMALL_BATCH_BYTES = 1024**2
 _IMPORT_MARGIN_BYTES = 512 * 1024**2
 # The writes of an erasure or a restore may use all of the reserve except the reserve divided by this.
 _MIN_RESERVE_DIVISOR = 16
+# Filling, verifying or clearing this much of a buffer takes less time than a transfer to a thread and back.
+_MAX_INLINE_BUFFER_BYTES = 384 * 1024
+Result = TypeVar("Result")
 
 
 @dataclass(slots=True)
@@ -182,9 +186,8 @@ class ObjectDirectory:
         key = object_range.key
         change_count = self.change_counts[get_group(key)]
         if (buffered := self.buffered.get(key)) is not None:
-            loop = asyncio.get_running_loop()
             # The buffer may be flushed and cleared meanwhile, and the file then has the object.
-            data = await loop.run_in_executor(self._buffer_executor, _read_buffer, buffered.buffer, object_range)
+            data = await self._access_buffer(object_range.size, lambda: _read_buffer(buffered.buffer, object_range))
             if data is not None:
                 return data
         if buffered is not None or key in self.sizes.get(get_group(key), ()):
@@ -243,7 +246,7 @@ class ObjectDirectory:
     async def buffer_object(
         self, reference: ObjectReference, io_class: IoClass, fill: Callable[[Buffer], None]
     ) -> bool:
-        """Store a copy in a buffer that `fill` writes in a thread. Return False if the pool has no room."""
+        """Store a copy in a buffer that `fill` writes, in any thread. Return False if the pool has no room."""
         key = reference.key
         await self._wait_for_keys([key])
         # As in `write_group`, no await lies between this check and the registration of the operation.
@@ -257,7 +260,7 @@ class ObjectDirectory:
         async def fill_buffer() -> None:
             await self._release_buffers(replaced)
             try:
-                await asyncio.get_running_loop().run_in_executor(self._buffer_executor, fill, buffer)
+                await self._access_buffer(buffer.size, lambda: fill(buffer))
             except Exception:
                 await self._release_buffers([buffered])
                 raise
@@ -354,8 +357,13 @@ class ObjectDirectory:
 
     async def _release_buffers(self, buffered_objects: list[BufferedObject]) -> None:
         for buffered in buffered_objects:
-            await asyncio.get_running_loop().run_in_executor(self._buffer_executor, buffered.buffer.clear)
+            await self._access_buffer(buffered.buffer.size, buffered.buffer.clear)
             self.pool.release(buffered.buffer)
+
+    async def _access_buffer(self, size: int, function: Callable[[], Result]) -> Result:
+        if size <= _MAX_INLINE_BUFFER_BYTES:
+            return function()
+        return await asyncio.get_running_loop().run_in_executor(self._buffer_executor, function)
 
     def _set_size(self, key: str, size: int) -> None:
         group = get_group(key)
