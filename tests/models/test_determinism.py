@@ -15,10 +15,12 @@ from expunge.models.registry import load_model
 from tests.support.reference_trainer import ReferenceTrainer
 
 DIGEST_SCRIPT = """
+import numba
 import numpy as np
 from expunge.config import EnsembleConfig, ModelConfig, TrainingSpecification
 from expunge.models.base import pack_texts
 from expunge.models.ensemble import create_ensemble
+from expunge.models.kernels.intrinsics import copy_changed_words
 from expunge.models.registry import load_model
 from expunge.models.weights import compute_weights_digest
 
@@ -46,6 +48,12 @@ for name, aggregation, version in cases:
         scores = create_ensemble(specification).replace_voters(voters).compute_scores(inputs)
         for key, array in {**state, "served": voters[2][next(iter(voters[2]))], "scores": scores}.items():
             arrays[f"{name} {model.version} {aggregation} {feature_count} {key}"] = array
+# The step of a checkpoint's delta also has a variant for each CPU.
+copy_words = numba.njit(lambda words, base, target: copy_changed_words(words, base, target))
+for words in np.random.default_rng(0).integers(0, 3, (500, 16), np.uint32) * np.arange(1, 17, dtype=np.uint32):
+    base, target = np.zeros((2, 16), np.uint32)
+    mask = copy_words(words.ctypes.data, base.ctypes.data, target.ctypes.data)
+    assert mask == (words > 0) @ 2 ** np.arange(16) and (target[: mask.bit_count()] == words[words > 0]).all()
 print(*(compute_weights_digest(arrays).hex() for arrays in (results, *subword_results.values())))
 """
 # If a change to a built-in model alters these, raise that model's `version`: stored checkpoints no longer apply.
@@ -60,8 +68,9 @@ def test_weights_and_scores_do_not_depend_on_cpu(cpu_name, tmp_path):
     if cpu_name == "haswell" and platform.machine() != "x86_64":
         pytest.skip("Haswell code runs only on x86-64")
     if cpu_name != "host":
-        # Without an empty feature list, Numba adds the host's features to the named CPU.
-        environment |= {"NUMBA_CPU_NAME": cpu_name, "NUMBA_CPU_FEATURES": "", "NUMBA_CACHE_DIR": str(tmp_path)}
+        # Without a feature list, Numba adds the host's features to the named CPU.
+        features = "+avx2" if cpu_name == "haswell" else ""
+        environment |= {"NUMBA_CPU_NAME": cpu_name, "NUMBA_CPU_FEATURES": features, "NUMBA_CACHE_DIR": str(tmp_path)}
     output = subprocess.check_output([sys.executable, "-c", DIGEST_SCRIPT], env=environment, text=True)
     assert output.split() == [EXPECTED_DIGEST, EXPECTED_SUBWORD_V1_DIGEST, EXPECTED_SUBWORD_DIGEST]
 

@@ -315,7 +315,7 @@ class RowSegmentReader:
                 return self._create_array(name, pa.int8(), self._labels)
             case "labels":
                 values = self._read_label_values()
-                values = pc.if_else(pc.starts_with(values, "{"), values, None)  # The others are empty or cleared.
+                values = pc.if_else(pc.greater(values, "\1"), values, None)  # The others are empty or cleared.
                 return pa.DictionaryArray.from_arrays(self._read_field(name), values)
             case "user_hash":
                 return create_hash_column(self._users.take(self._user_indexes, axis=0))
