@@ -68,7 +68,9 @@ async def run_waves() -> None:
             user_ids = [str(next(users)) for _ in range(arguments.users * arguments.shards)]
             if arguments.live_records:
                 with endpoints.create_client() as client:
-                    client.ingest(synthetic.generate_live(arguments.live_records * arguments.shards, wave_number).to_pylist())
+                    client.ingest(
+                        synthetic.generate_live(arguments.live_records * arguments.shards, wave_number).to_pylist()
+                    )
             with measure_stage("wave"):
                 trace = await gateway.erase(msgspec.json.encode({"user_ids": user_ids}), "retrained")
             with measure_stage("purge"):
