@@ -5,7 +5,7 @@ Backups were full, and went to a directory: two that were taken seconds apart ha
 ## What an increment can be
 
 The first idea was the usual one: store each segment under its digest, and collect the unreferenced ones. A measurement ended it. With 1.2 million generated records of 360,000 users in 8 shards, two directory
-backups were compared part by part. One "day" erases 0.33% of the users at random, which is 300,000 of 90 million, and adds 0.2% of the records.
+backups were compared part by part. Segments were still Parquet files then. One "day" erases 0.33% of the users at random, which is 300,000 of 90 million, and adds 0.2% of the records.
 
 | Change since the base | Whole archives, zstd | Changed segments, zstd | Byte differences, zstd |
 |---|---|---|---|
@@ -21,10 +21,13 @@ A day of erasures touches every segment, so deduplicated segments would have bee
 | Objects by digest | No gain at the target's rate of erasures. Also, once the older backup is deleted, the objects' dates show which shards an erasure changed, which [identifies users](../bugs/backup-identifies-purged-users.md). |
 | Small content-defined chunks in packs | Not measured. Erased records are spread over all packs, so each deletion of a backup would have to rewrite all of them. |
 | New records only, and the ledger | The smallest. But no record says when it arrived, and a restore would have to merge a chain of sources under the rules for revisions, retention and results. |
-| Each backup as a difference from the previous one | A day costs 21 MB either way, and a restore would need every link. |
-| **Each backup as a difference from the last full one** | Chosen. It reuses the kernel that patches purged segments, knows nothing of the archives' content, and restores from two objects. |
+| Each backup as a difference from the previous one | Somewhat smaller, but a restore would need every link, and one damaged object would cost all later backups. |
+| **Each backup as a difference from the last full one** | Chosen. It knows nothing of the archives' content, and restores from two objects. |
 
-Most of the 21 MB is presumably the compressed id columns and packed integers, which change whole with one record; it was not broken down. That part does not grow: the seventh day costs 29 MB.
+The first version reused the kernel that patched purged Parquet segments, and a day cost 21 MB of 103. Then segments [became rows](purge-in-place.md), and the same day cost **75 MB of 125**, with every test passing. A row
+holds the number of its user within the segment, so one removed user changes a byte in most rows, and the kernel, made for runs of 96 bytes or more with an anchor every 128, lost its place at each. It now first tries the
+previous run's distance, accepts 16 bytes, and has an anchor every 32. The list of runs, now about one for each row, is stored as differences in byte planes, and takes 1.7 MB of the seventh day's 11. A test bounds the size of an increment
+after erasures in every segment. Storing the XOR with the base, as bsdiff does, would be as small, but would put information about erased records into a later backup.
 
 ## Erased users
 
@@ -43,8 +46,8 @@ Staging a directory and uploading it would have needed a disk of the backup's si
 
 ## Measured
 
-The same data through `expunge backup --bucket` and Garage on loopback, one run on six shared cores. The manual has the sizes. The days cost 20.8, 22.3, 23.6, 25.5, 26.4, 27.4 and 29.2 MB. The command took 5.7 s (3.0 CPU-seconds) for the full backup, 6.1 to 7.4 s (3.8 to 4.6)
-for a day's increment, and 3.3 to 3.5 s (0.8 to 0.9) for a directory. The last increment restored all 1,173,438 records, with 8 of 8 shards voting.
+The same data through `expunge backup --bucket` and Garage on loopback, one run on six shared cores. The manual has the sizes. The days cost 5.3, 5.9, 6.7, 8.3, 8.7, 9.0 and 10.9 MB, with the models. The command took 4.6 CPU-seconds for the full backup, 4.4 to 5.9
+for a day's increment, and 1.0 to 1.3 for a directory. The machine was too loaded for wall times. The last increment restored all 1,173,438 records, with 8 of 8 shards voting.
 
 ## Limits
 

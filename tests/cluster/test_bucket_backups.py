@@ -1,5 +1,8 @@
 """docs/operating/backup-to-a-bucket.md."""
 
+import contextlib
+import itertools
+import random
 import shutil
 from datetime import UTC, datetime, timedelta
 from types import SimpleNamespace
@@ -15,12 +18,13 @@ from expunge.cluster.backup import bucket as bucket_module
 from expunge.cluster.backup import bucket_run, download
 from expunge.cluster.backup.bucket import BackupBucket, list_complete_names
 from expunge.cluster.backup.bucket_run import create_bucket_backup
-from expunge.cluster.backup.pieces import Piece, decode_piece, encode_piece
+from expunge.cluster.backup.pieces import PIECE_BYTES, Piece, decode_piece, encode_piece
 from expunge.errors import InvalidInputError, UnavailableError
 from tests.support.commands import get_json_output
 from tests.support.disks import create_canary
 from tests.support.fake_backup_gateway import FakeGateway
 from tests.support.garage import run_garage
+from tests.support.in_memory_shard import create_record
 from tests.support.restores import RECORDS, check_cluster
 from tests.support.system import create_config
 from tests.support.waiting import WAIT_SECONDS
@@ -70,6 +74,31 @@ def test_piece_returns_its_bytes_whatever_it_shares_with_its_base(blocks):
     base = b"".join(block * count for block, count, is_in_base, _ in blocks if is_in_base)
     data = b"".join(block * count for block, count, _, is_in_data in blocks if is_in_data)
     assert decode_piece(encode_piece(data, base), lambda: base) == data
+
+
+def test_damaged_piece_is_refused_or_returns_its_bytes():
+    base = random.Random(0).randbytes(600)
+    encoded = encode_piece(data := base[300:] + b"new" + base[:200], base)
+    for index, mask in itertools.product(range(len(encoded)), (1, 0x80, 0xFF)):
+        with contextlib.suppress(ValueError):
+            damaged = encoded[:index] + bytes([encoded[index] ^ mask]) + encoded[index + 1 :]
+            assert decode_piece(damaged, lambda: base) == data
+    with pytest.raises(ValueError, match="outside"):
+        decode_piece(encoded, lambda: base[:400])
+
+
+def test_increment_after_erasures_in_every_segment_is_small(backups, monkeypatch):
+    """This ties the diff to the layout of a segment, whose rows all change a little when a user is removed."""
+    monkeypatch.setattr(bucket_module, "PIECE_BYTES", PIECE_BYTES)
+    shard, generator = backups.gateway.shard, random.Random(0)
+    records = [create_record(f"user{index % 1000}", index % 3, str(index)) for index in range(3000)]
+    shard.ingest([record | {"text": generator.randbytes(40).hex()} for record in records])
+    shard.train()
+    full = backups.create_backup(0)
+    shard.erase(e2=[f"user{index}" for index in range(10)])
+    incremental = backups.create_backup(1)
+    assert incremental.record_count == full.record_count - 30
+    assert incremental.stored_bytes < full.stored_bytes / 8
 
 
 def test_chains_start_at_half_of_the_kept_time_and_no_object_outlasts_it(backups):

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import obstore
 import pytest
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 import expunge
 from expunge.cli.main import run_command
@@ -14,12 +14,13 @@ from expunge.client.prediction_tokens import derive_prediction_token
 from expunge.client.tokens import watch_token
 from expunge.cluster.credentials import generate_secrets, read_secrets, replace_secrets, write_secrets
 from expunge.cluster.rotation import rotate_secret
+from expunge.config import Secrets
 from expunge.errors import ForbiddenError, InvalidInputError, UnauthorizedError
 from expunge.services.authorization import Authorizer, compute_gateway_digests, compute_predictor_digests
 from expunge.storage.bucket.credentials import watch_bucket_files
 from expunge.storage.bucket.s3_client import S3Error, translate_errors, watch_store
 from expunge.transport import watched_files
-from expunge.transport.secrets_file import watch_secrets_file
+from expunge.transport.secrets_file import compute_secrets_fingerprint, watch_secrets_file
 from tests.support.garage import run_garage
 
 
@@ -58,6 +59,15 @@ def test_invalid_file_keeps_the_last_secrets_and_is_reported_until_it_is_valid(p
     path.unlink(missing_ok=True)
     write_secrets(path, secrets := rotate_secret(secrets, "internal_token", "switch"))
     assert (watched.get_value(), watched.get_error()) == (secrets.bind_to_cluster("copy"), "")
+
+
+def test_fingerprint_is_equal_on_a_release_with_another_field(path):
+    class NextSecrets(Secrets, frozen=True, kw_only=True):
+        next_token: str | None = None
+
+    fingerprint = compute_secrets_fingerprint(secrets := read_secrets(path))
+    assert compute_secrets_fingerprint(NextSecrets(**asdict(secrets))) == fingerprint
+    assert compute_secrets_fingerprint(rotate_secret(secrets, "token", "add")) != fingerprint
 
 
 def test_no_process_keeps_the_tokens_of_its_start():

@@ -54,8 +54,12 @@ def parse_secrets(data: bytes) -> Secrets:
 
 
 def compute_secrets_fingerprint(secrets: Secrets) -> str:
-    """The digest covers the random `tombstone_key`, so it does not help to guess a token."""
-    return hashlib.sha256(msgspec.json.encode(secrets, order="sorted")).hexdigest()[:16]
+    """The digest covers the random `tombstone_key`, so it does not help to guess a token.
+
+    It omits empty fields, so that it stays equal on a release that has added one.
+    """
+    fields = {name: value for name, value in msgspec.structs.asdict(secrets).items() if value}
+    return hashlib.sha256(msgspec.json.encode(fields, order="sorted")).hexdigest()[:16]
 
 
 def watch_secrets_file(path: str | None, cluster_id: str, initial: Secrets) -> WatchedFiles[Secrets]:
