@@ -23,6 +23,9 @@ INFERENCE_PATH = "/v2/models/expunge/infer"
 class Server:
     url: str
     headers: dict[str, str] = field(default_factory=dict)
+    # Set for a system that also serves the Open Inference Protocol over gRPC.
+    grpc_address: str | None = None
+    pid: int | None = None
 
 
 @dataclass(frozen=True)
@@ -40,7 +43,7 @@ def find_free_port() -> int:
 
 
 @contextmanager
-def run_process(launch: Launch, command: Sequence[object], variables: dict[str, str] | None = None) -> Iterator[None]:
+def run_process(launch: Launch, command: Sequence[object], variables: dict[str, str] | None = None) -> Iterator[int]:
     variables = variables or {}
     python_path = [str(SERVER_DIRECTORY), str(Path(expunge.__file__).parents[1]), variables.get("PYTHONPATH", "")]
     environment = (
@@ -57,7 +60,7 @@ def run_process(launch: Launch, command: Sequence[object], variables: dict[str, 
     arguments = ["setpriv", "--pdeathsig", "TERM", "taskset", "-c", str(launch.cpu), *map(str, command)]
     with subprocess.Popen(arguments, env=environment, cwd=launch.directory, stdout=sys.stderr) as process:
         try:
-            yield
+            yield process.pid
         finally:
             process.terminate()
 
@@ -85,11 +88,11 @@ def launch_fastapi(launch: Launch) -> Iterator[Server]:
 
 @contextmanager
 def launch_mlserver(launch: Launch, *, has_batching: bool) -> Iterator[Server]:
-    port = find_free_port()
+    port, grpc_port = find_free_port(), find_free_port()
     settings = {
         "host": "127.0.0.1",
         "http_port": port,
-        "grpc_port": find_free_port(),
+        "grpc_port": grpc_port,
         "metrics_endpoint": None,
         "parallel_workers": 0,
         "gzip_enabled": False,
@@ -100,14 +103,14 @@ def launch_mlserver(launch: Launch, *, has_batching: bool) -> Iterator[Server]:
         model_settings |= {"max_batch_size": 64, "max_batch_time": 0.002}
     (launch.directory / "settings.json").write_text(json.dumps(settings))
     (launch.directory / "model-settings.json").write_text(json.dumps(model_settings))
-    with run_process(launch, [install_environment("mlserver") / "bin/mlserver", "start", launch.directory]):
-        yield Server(f"http://127.0.0.1:{port}{INFERENCE_PATH}")
+    with run_process(launch, [install_environment("mlserver") / "bin/mlserver", "start", launch.directory]) as pid:
+        yield Server(f"http://127.0.0.1:{port}{INFERENCE_PATH}", grpc_address=f"127.0.0.1:{grpc_port}", pid=pid)
 
 
 @contextmanager
 def launch_triton(launch: Launch) -> Iterator[Server]:
     """Run the wheel's `tritonserver` directly, which saves PyTriton's proxy between the backend and the model."""
-    port = find_free_port()
+    port, grpc_port = find_free_port(), find_free_port()
     version = sysconfig.get_python_version()
     environment_directory = install_environment("triton")
     packages = environment_directory / f"lib/python{version}/site-packages"
@@ -127,8 +130,8 @@ def launch_triton(launch: Launch) -> Iterator[Server]:
     """)
     options = (
         f"--model-repository models --backend-directory {backend_directory.parent} --http-address 127.0.0.1 "
-        f"--http-port {port} --http-thread-count 1 --allow-grpc false --allow-metrics false --log-info false "
-        "--exit-timeout-secs 2"
+        f"--http-port {port} --http-thread-count 1 --allow-metrics false --log-info false "
+        f"--grpc-address 127.0.0.1 --grpc-port {grpc_port} --exit-timeout-secs 2"
     )
     variables = {
         # The embedded interpreter imports NumPy from the first python3 on PATH, and NumPy 2 corrupts its tensors.
@@ -136,5 +139,5 @@ def launch_triton(launch: Launch) -> Iterator[Server]:
         "PYTHONPATH": str(packages),
         "LD_LIBRARY_PATH": f"{packages / 'nvidia_pytriton.libs'}:{sysconfig.get_config_var('LIBDIR')}",
     }
-    with run_process(launch, [distribution / "bin/tritonserver", *options.split()], variables):
-        yield Server(f"http://127.0.0.1:{port}{INFERENCE_PATH}")
+    with run_process(launch, [distribution / "bin/tritonserver", *options.split()], variables) as pid:
+        yield Server(f"http://127.0.0.1:{port}{INFERENCE_PATH}", grpc_address=f"127.0.0.1:{grpc_port}", pid=pid)

@@ -13,7 +13,7 @@ import sys
 import tempfile
 import time
 import urllib.request
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
@@ -49,8 +49,9 @@ START_TIMEOUT_SECONDS = 60
 
 
 @contextmanager
-def launch_expunge(launch: Launch, profile: Profile, table: pa.Table) -> Iterator[dict[str, Server]]:
-    with TemporaryCluster(launch.directory, profile.format_config(), metadata="etcd") as cluster:
+def launch_expunge(launch: Launch, profile: Profile, table: pa.Table, serves_grpc: bool) -> Iterator[dict[str, Server]]:
+    config = profile.format_config().replace("serving = {", f"serving = {{ grpc = {json.dumps(serves_grpc)},")
+    with TemporaryCluster(launch.directory, config, metadata="etcd") as cluster:
         description = cluster.read_description()
         endpoints = Endpoints(description.gateway_urls, description.token)
         import_tables(endpoints, [table], profile.timeout_seconds)
@@ -62,9 +63,10 @@ def launch_expunge(launch: Launch, profile: Profile, table: pa.Table) -> Iterato
             os.sched_setaffinity(thread.id, [launch.cpu])
         url = f"{description.predictor_urls[0]}/v1/predict"
         headers = {"Authorization": f"Bearer {description.predict_token}"}
+        grpc_address = description.grpc_addresses[0] if serves_grpc else None
         yield {
-            "expunge": Server(url, headers | {"Expunge-Min-Version": str(settled_version)}),
-            "expunge_without_token": Server(url, headers),
+            "expunge": Server(url, headers | {"Expunge-Min-Version": str(settled_version)}, grpc_address, pid),
+            "expunge_without_token": Server(url, headers, grpc_address, pid),
         }
 
 
@@ -109,18 +111,11 @@ def draw_requests(messages: list[str], messages_per_request: int, seed: int) -> 
     return [[messages[index] for index in row] for row in rows.tolist()]
 
 
-def main() -> None:
-    parser = create_parser(__doc__, ("seed", "scale", "shards"))
-    parser.add_argument("--model", choices=["logistic", "subword"], default="logistic")
-    parser.add_argument("--systems", nargs="+", choices=SYSTEMS, default=SYSTEMS)
-    parser.add_argument("--messages", nargs="+", type=int, default=[1, 64], help="messages in each request")
-    parser.add_argument("--connection-counts", nargs="+", type=int, default=[16, 128, 1024])
-    parser.add_argument("--seconds", type=int, default=3, help="duration of each measurement")
-    parser.add_argument("--repeats", type=int, default=3, help="measurements of each system, in alternation")
-    arguments = parser.parse_args()
-    if arguments.model != "logistic" and set(arguments.systems) - {"expunge", "nginx"}:
-        parser.error(f"--model {arguments.model} needs --systems expunge nginx, because the others serve logistic")
-    profile = create_profile(arguments)
+@contextmanager
+def start_servers(
+    profile: Profile, names: Sequence[str], serves_grpc: bool = False
+) -> Iterator[tuple[dict[str, Server], list[str]]]:
+    """Yield the servers, whose scores have been checked, and messages. This process moves to the other CPUs."""
     synthetic = SyntheticData(profile.scale, profile.seed)
     table = pa.concat_tables(synthetic.iterate_chunks())
     messages = synthetic.generate_held_out(profile.message_count)["text"].to_pylist()
@@ -139,18 +134,33 @@ def main() -> None:
         for index, weights in voters.items():
             (weights_directory / str(index)).write_bytes(encode_weights(weights))
         servers: dict[str, Server] = {}
-        for name in arguments.systems:
+        for name in names:
             launch = Launch(server_cpu, Path(tempfile.mkdtemp(dir=directory)), weights_directory)
             if name == "expunge":
-                servers |= stack.enter_context(launch_expunge(launch, profile, table))
+                servers |= stack.enter_context(launch_expunge(launch, profile, table, serves_grpc))
             else:
                 servers[name] = stack.enter_context(PEERS[name](launch))
             scores = fetch_scores(servers[name], messages[:64])
             if name != "nginx" and not np.allclose(scores, expected_scores, rtol=1e-9, atol=0):
                 raise RuntimeError(f"the scores of {name} differ from the model's")
+        yield servers, messages
 
+
+def main() -> None:
+    parser = create_parser(__doc__, ("seed", "scale", "shards"))
+    parser.add_argument("--model", choices=["logistic", "subword"], default="logistic")
+    parser.add_argument("--systems", nargs="+", choices=SYSTEMS, default=SYSTEMS)
+    parser.add_argument("--messages", nargs="+", type=int, default=[1, 64], help="messages in each request")
+    parser.add_argument("--connection-counts", nargs="+", type=int, default=[16, 128, 1024])
+    parser.add_argument("--seconds", type=int, default=3, help="duration of each measurement")
+    parser.add_argument("--repeats", type=int, default=3, help="measurements of each system, in alternation")
+    arguments = parser.parse_args()
+    if arguments.model != "logistic" and set(arguments.systems) - {"expunge", "nginx"}:
+        parser.error(f"--model {arguments.model} needs --systems expunge nginx, because the others serve logistic")
+    profile = create_profile(arguments)
+    with start_servers(profile, arguments.systems) as (servers, messages), tempfile.TemporaryDirectory() as directory:
         rates: dict[str, dict[str, list[int]]] = {name: {} for name in servers}
-        body_file = directory / "bodies"
+        body_file = Path(directory, "bodies")
         for message_count in arguments.messages:
             requests = draw_requests(messages, message_count, profile.seed)
             for name, server in list(servers.items()) * arguments.repeats:
