@@ -57,6 +57,13 @@ def test_id_block_gets_more_shards_because_their_sizes_are_uneven(capsys, tmp_pa
     assert plan["longest_retrain_seconds"] <= 450
 
 
+def test_recovery_of_a_fast_model_agrees_with_the_wide_profile(capsys):
+    """See journal/decisions/plan-calibration.md."""
+    options = "--shards 1024 --slots 138 --nodes 63 --training-hours 0.015 --wave-seconds 0 --records-per-second 0"
+    waves = run_plan(capsys, f"{options} --erasures-per-day 0 --shape uniform")["waves"]
+    assert waves["uniform"]["recovery_seconds"] == pytest.approx(5.4, rel=0.25)
+
+
 def test_too_few_shards_cannot_keep_the_promise(capsys):
     assert run_command(["plan", *f"{SMALL_WORKLOAD} --training-hours 4 --shards 8 --shape uniform".split()]) == 1
     output = capsys.readouterr().out
@@ -70,7 +77,9 @@ def test_training_cost_is_measured_and_the_deadline_is_read_from_the_configurati
     assert 0 < plan["workload"]["training_seconds"] != Workload().training_seconds
 
 
-@pytest.mark.parametrize("option", ["--shards 0", "--slots 5000", "--users 0", "--slice-days 0", "--wave-seconds nan"])
+@pytest.mark.parametrize(
+    "option", ["--shards 0", "--slots 5000", "--users 0", "--nodes 0", "--slice-days 0", "--wave-seconds nan"]
+)
 def test_invalid_value_is_refused(capsys, option):
     assert run_plan(capsys, f"--training-hours 1 {option}", expected_status=1)["code"] == "invalid_input"
 
@@ -111,9 +120,10 @@ def test_disk_estimate_matches_the_checkpoints_and_weights_that_a_job_writes(mod
 
 
 # 16 shards of 10 slices. In all, the segments take 150 MB, the checkpoints 160 MB and the models 16 MB.
+# The purge of 333 records in 160 slices writes 5.3 MB.
 @pytest.mark.parametrize(
     ("training_seconds", "expected_written_bytes", "expected_sent_bytes", "expected_buffer_bytes"),
-    [(8, 3 * (150e6 + 16e6) + 160e6, 2 * 16e6, 1.5 * 160e6), (3200, 3 * (150e6 + 16e6 + 160e6), 2 * 176e6, 0)],
+    [(8, 3 * (5.3e6 + 16e6) + 160e6, 2 * 16e6, 1.5 * 160e6), (3200, 3 * (5.3e6 + 16e6 + 160e6), 2 * 176e6, 0)],
 )
 def test_fast_checkpoints_need_memory_and_slow_ones_need_bandwidth(
     capsys, training_seconds, expected_written_bytes, expected_sent_bytes, expected_buffer_bytes
@@ -123,6 +133,7 @@ def test_fast_checkpoints_need_memory_and_slow_ones_need_bandwidth(
     resources = run_plan(capsys, f"{options} --training-hours {training_seconds / 3600}")["resources"]
     retrain_seconds = training_seconds / 2
     expected = {
+        "disk_bytes": expected_written_bytes + 3 * (150e6 - 5.3e6),
         "wave_written_bytes": expected_written_bytes,
         "disk_bytes_per_second": expected_written_bytes / max(900, retrain_seconds),
         "link_bytes_per_second": expected_sent_bytes / retrain_seconds,

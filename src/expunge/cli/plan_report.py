@@ -24,6 +24,8 @@ class ServingPlan(Struct, frozen=True):
 class ResourcePlan(Struct, frozen=True):
     """Totals over all nodes, without the predictors."""
 
+    # Of a settled cluster. A fast model's checkpoints have one copy, and everything else three.
+    disk_bytes: int
     # By a wave that hits every shard, and by its purge.
     wave_written_bytes: int
     disk_bytes_per_second: int
@@ -61,7 +63,7 @@ def format_plan(plan: Plan) -> str:
         ("slice_days", f"{plan.slice_days} ({layout.slice_count} slices)"),
         ("placement", layout.placement),
         *([("id_block_size", f"{layout.id_block_size}")] if layout.placement == "id_block" else []),
-        ("Trainer slots", f"{layout.slot_count} in all"),
+        ("Trainer slots", f"{layout.slot_count} in all, on {layout.node_count} nodes"),
         ("Longest retrain", format_seconds(plan.longest_retrain_seconds)),
         (
             "Daily retraining",
@@ -73,7 +75,7 @@ def format_plan(plan: Plan) -> str:
             f"{plan.retraining.slot_records_per_second:,.0f} records a second; the deadline needs"
             f" {math.ceil(plan.retraining.required_records_per_second):,}",
         ),
-        ("Disk", f"{plan.disk_bytes_per_copy / 1e9:,.2f} GB for each of three copies"),
+        ("Disk", f"{resources.disk_bytes / 1e9:,.2f} GB in all"),
         (
             "Disk bandwidth",
             f"{resources.disk_bytes_per_second / 1e6:,.1f} MB/s in all, to write"

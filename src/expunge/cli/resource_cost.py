@@ -3,7 +3,11 @@
 from expunge.cli.plan_report import ResourcePlan
 from expunge.cli.training_cost import ModelBytes
 from expunge.control.replicas import REPLICA_COUNT
-from expunge.control.scheduler import SUMMED_INGEST_INTERVAL_SECONDS, get_ingest_interval_seconds
+from expunge.control.scheduler import (
+    MAX_INGEST_JOBS_PER_SECOND,
+    SUMMED_INGEST_INTERVAL_SECONDS,
+    get_ingest_interval_seconds,
+)
 from expunge.planning.recommendation import estimate_disk_bytes
 from expunge.planning.workload import Layout, Workload
 from expunge.services.store.options import BUFFER_MEMORY_SHARE, CACHE_MEMORY_SHARE
@@ -12,6 +16,10 @@ from expunge.training.jobs import compute_durable_slice_seconds
 
 # The private memory of a trainer after a wave at full size (docs/reference/serving-performance.md).
 TRAINER_PROCESS_BYTES = 800 * 1024**2
+# A purge writes one page for each erased record, and these for each slice that had one: for its overlay, its user
+# filter and the file system's journal (journal/decisions/purge-in-place.md).
+PAGE_BYTES = 4096
+PURGE_PAGES_PER_SLICE = 6
 
 
 def plan_resources(workload: Workload, layout: Layout, record_bytes: int, model_bytes: ModelBytes) -> ResourcePlan:
@@ -24,16 +32,18 @@ def plan_resources(workload: Workload, layout: Layout, record_bytes: int, model_
     is_slow = slice_seconds >= compute_durable_slice_seconds(model_bytes.state)
     replicated_bytes = weight_bytes + (checkpoint_bytes if is_slow else 0)
     buffered_bytes = 0 if is_slow else checkpoint_bytes
-    # At most, the purge writes every segment again. The peers get those as small patches.
-    written_bytes = REPLICA_COUNT * (segment_bytes + replicated_bytes) + buffered_bytes
+    erased_count = workload.record_count * min(1, workload.wave_size / workload.user_count)
+    page_count = erased_count + PURGE_PAGES_PER_SLICE * min(erased_count, shard_count * layout.slice_count)
+    written_bytes = REPLICA_COUNT * (min(segment_bytes, PAGE_BYTES * page_count) + replicated_bytes) + buffered_bytes
     retrain_seconds = workload.training_seconds / min(layout.slot_count, shard_count)
     ingest_interval_seconds = min(get_ingest_interval_seconds(shard_count), SUMMED_INGEST_INTERVAL_SECONDS)
-    job_rate = min(workload.records_per_second, shard_count / ingest_interval_seconds)
+    job_rate = min(workload.records_per_second, shard_count / ingest_interval_seconds, MAX_INGEST_JOBS_PER_SECOND)
     buffer_bytes = RESIDENT_BYTES_PER_CHECKPOINT_BYTE * buffered_bytes
     # The segments should stay in the page cache, because each wave and its purge read them all.
     cache_bytes = REPLICA_COUNT * segment_bytes
     used_bytes = buffer_bytes + cache_bytes + layout.slot_count * TRAINER_PROCESS_BYTES
     return ResourcePlan(
+        disk_bytes=round(REPLICA_COUNT * (segment_bytes + replicated_bytes) + buffered_bytes),
         wave_written_bytes=round(written_bytes),
         disk_bytes_per_second=round(written_bytes / max(workload.deadline_seconds, retrain_seconds)),
         link_bytes_per_second=round(

@@ -12,7 +12,7 @@ from expunge.models.arrow_inputs import get_inputs
 from expunge.models.base import select_inputs
 from expunge.models.conformance import Slice, create_slices, create_targets
 from expunge.models.registry import load_model, needs_base
-from expunge.training.state_delta import DeltaEncoder
+from expunge.training.training_state import LocalTrainingState
 
 SAMPLE_RECORD_COUNT = 2000
 PRETRAINED_SAMPLE_RECORD_COUNT = 200
@@ -69,20 +69,25 @@ def measure_model_bytes(
     """
     specification = select_cpu(specification)
     slice_record_count = max(1, math.ceil(shard_record_count / slice_count))
-    inputs, labels = create_sample(specification, min(slice_record_count, MAX_SAMPLE_RECORD_COUNT))
-    model = load_model(specification)
-    state = model.create_state()
-    encoder, deadline, end = DeltaEncoder(state), math.inf, 0
-    while end < len(labels) and time.process_time() < deadline:
-        start, end = end, min(end + get_sample_size(specification), len(labels))
-        model.train_slice(state, select_inputs(inputs, start, end), labels[start:end])
-        # The first call may compile kernels, so it is not timed.
-        deadline = min(deadline, time.process_time() + MIN_MEASURED_SECONDS)
-    state_bytes, changed_share = sum(array.nbytes for array in state.values()), 1.0
-    if encoder.has_same_layout(state) and (sample_bytes := len(encoder.encode_delta(state))) < state_bytes:
-        changed_share = 1 - (1 - sample_bytes / state_bytes) ** max(1, slice_record_count / end)
+    sample_count = min(slice_record_count, MAX_SAMPLE_RECORD_COUNT)
+    inputs, labels = create_sample(specification, 2 * sample_count)
+    state = LocalTrainingState(specification, load_model(specification))
+    state_bytes, changed_share, end = state.start_checkpoints(), 1.0, 0
+    # A job may write the first slice's checkpoint whole, and only then start to compare the state.
+    for _ in range(2):
+        first_row, last_row, deadline = end, min(end + sample_count, len(labels)), math.inf
+        while end < last_row and time.process_time() < deadline:
+            start, end = end, min(end + get_sample_size(specification), last_row)
+            state.train_records(select_inputs(inputs, start, end), labels[start:end])
+            # The first call may compile kernels, so it is not timed.
+            deadline = min(deadline, time.process_time() + MIN_MEASURED_SECONDS)
+        checkpoint = state.encode_checkpoint(max_size_ratio=1, earlier_delta_bytes=0)
+        if end > first_row and not checkpoint.is_full:
+            sample_share = len(checkpoint.parts[0]) / state_bytes
+            changed_share = 1 - (1 - sample_share) ** max(1, slice_record_count / (end - first_row))
+            break
     delta_bytes = slice_count * changed_share * state_bytes
     # A full checkpoint replaces the delta before the last slice once the deltas are larger than the state.
     full_bytes = (1 - changed_share) * state_bytes if delta_bytes > state_bytes else 0
-    weight_bytes = sum(array.nbytes for array in model.export_weights(state).values())
+    weight_bytes = sum(memoryview(part).nbytes for part in state.export_model().parts)
     return ModelBytes(state_bytes, delta_bytes + full_bytes, weight_bytes)

@@ -13,6 +13,14 @@ from expunge.planning.workload import SECONDS_PER_DAY, Layout, Population, WaveS
 ORDINARY_RETRAIN_COUNT = 8
 MIN_ORDINARY_SECONDS = 3600
 MAX_ORDINARY_ERASURES = 20_000
+# It ends sooner than that hour after this many jobs, which a fast model under live ingest runs in a minute.
+MAX_ORDINARY_JOBS = 10_000
+# The simulation has no ledger, sums or leases. They add this much to a wave's recovery: on few nodes, for each doubling
+# of the nodes beyond those, and for each id. These are fitted to measurements (journal/decisions/plan-calibration.md).
+MIN_COORDINATION_SECONDS = 0.6
+FEW_NODES = 4
+COORDINATION_SECONDS_PER_DOUBLING = 0.8
+ADMISSION_SECONDS_PER_ID = 1e-6
 
 
 class WavePrediction(Struct, frozen=True):
@@ -64,6 +72,16 @@ def compute_retraining_load(population: Population) -> RetrainingLoad:
     )
 
 
+def estimate_coordination_seconds(workload: Workload, layout: Layout) -> float:
+    """Each stage waits for its slowest node, so the time grows with the logarithm of their number."""
+    if not layout.node_count:
+        return 0
+    doubling_count = max(0, math.log2(layout.node_count / FEW_NODES))
+    # The ids of a wave that arrives slowly are admitted meanwhile.
+    admission_seconds = max(0, ADMISSION_SECONDS_PER_ID * workload.wave_size - workload.wave_seconds)
+    return MIN_COORDINATION_SECONDS + COORDINATION_SECONDS_PER_DOUBLING * doubling_count + admission_seconds
+
+
 def predict_wave(
     workload: Workload, layout: Layout, shape: WaveShape, seed: int = 0
 ) -> tuple[WavePrediction, Timeline]:
@@ -72,7 +90,8 @@ def predict_wave(
     simulation = Simulation(population, requests)
     work_seconds = max(workload.training_seconds / layout.slot_count, population.get_longest_retrain_seconds())
     simulation.run_until_recovered(workload.wave_seconds + 2 * workload.deadline_seconds + 4 * work_seconds)
-    retrained_times = simulation.wave.retrained_times
+    coordination_seconds = estimate_coordination_seconds(workload, layout)
+    retrained_times = [time + coordination_seconds for time in simulation.wave.retrained_times]
 
     def get_recovery_seconds(share: float) -> float | None:
         count = math.ceil(share * len(requests))
@@ -82,7 +101,7 @@ def predict_wave(
     prediction = WavePrediction(
         get_recovery_seconds(1),
         get_recovery_seconds(0.99),
-        round(max(simulation.wave.acknowledgment_seconds), 2),
+        round(max(simulation.wave.acknowledgment_seconds) + coordination_seconds, 2),
         lowest_voter_count,
         round(lowest_voter_count / simulation.nonempty_count, 4),
         simulation.refused_batch_count,
@@ -94,8 +113,11 @@ def predict_wave(
 def predict_ordinary_day(workload: Workload, layout: Layout, seed: int = 0) -> OrdinaryPrediction:
     population = Population(workload, layout, seed)
     simulation = Simulation(population)
-    seconds = max(MIN_ORDINARY_SECONDS, ORDINARY_RETRAIN_COUNT * population.get_longest_retrain_seconds())
-    simulation.run_until(min(seconds, MAX_ORDINARY_ERASURES * SECONDS_PER_DAY / max(1, workload.erasures_per_day)))
+    max_seconds = MAX_ORDINARY_ERASURES * SECONDS_PER_DAY / max(1, workload.erasures_per_day)
+    simulation.run_until(min(max_seconds, ORDINARY_RETRAIN_COUNT * population.get_longest_retrain_seconds()))
+    end_time = min(max_seconds, MIN_ORDINARY_SECONDS)
+    while simulation.now < end_time and simulation.trainers.finished_job_count < MAX_ORDINARY_JOBS:
+        simulation.run_iteration()
     return OrdinaryPrediction(
         round(simulation.compute_mean_voting_share(), 4),
         round(simulation.get_lowest_voter_count() / simulation.nonempty_count, 4),

@@ -16,6 +16,8 @@ from expunge.planning.workload import Population
 # The time to read, write and commit objects, besides the model's own time.
 JOB_OVERHEAD_SECONDS = 0.05
 SLICE_OVERHEAD_SECONDS = 0.002
+# What a trainer and its store spend on a record besides those (journal/decisions/plan-calibration.md).
+RECORD_OVERHEAD_SECONDS = 0.25e-6
 # The simulation stores no objects, so every reference is this one.
 REFERENCE = formats.ObjectReference("", 0, b"")
 
@@ -40,6 +42,10 @@ class SimulatedTrainers:
     def __init__(self, population: Population) -> None:
         self._population = population
         self._slice_count = population.layout.slice_count
+        workload, layout = population.workload, population.layout
+        # A paced slice's time includes the reads.
+        record_count = workload.record_count if layout.node_count and not workload.is_paced else 0
+        self._slice_time_factor = 1 + record_count * RECORD_OVERHEAD_SECONDS / workload.training_seconds
         self._finish_times: list[tuple[float, int]] = []
         self._last_attempt_id = 0
         # By trainer id, when its last pipelined job stops computing.
@@ -146,4 +152,6 @@ class SimulatedTrainers:
             shard.valid_slice_count = min(shard.valid_slice_count + trained_count, self._slice_count - 1)
 
     def _get_slice_seconds(self, shard_index: int) -> float:
-        return self._population.shard_costs[shard_index].slice_seconds + SLICE_OVERHEAD_SECONDS
+        return (
+            self._population.shard_costs[shard_index].slice_seconds * self._slice_time_factor + SLICE_OVERHEAD_SECONDS
+        )

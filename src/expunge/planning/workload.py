@@ -56,6 +56,8 @@ class Layout(Struct, frozen=True, kw_only=True):
     id_block_size: Annotated[int, Meta(ge=1, le=2**40)] = 8192
     slot_count: Annotated[int, Meta(ge=1, le=4096)] = 64
     workers: WorkerSupply = WorkerSupply()
+    # With 0, only the scheduler is simulated, without the costs of reading records and of coordinating nodes.
+    node_count: Annotated[int, Meta(ge=0, le=1000)] = 0
 
 
 class ShardCost(NamedTuple):

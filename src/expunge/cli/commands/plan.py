@@ -25,6 +25,9 @@ from expunge.planning.workload import (
 
 Values = TypeVar("Values")
 
+MIN_NODE_COUNT = 3
+SLOTS_PER_NODE = 6
+
 
 def run_plan(
     *,
@@ -44,6 +47,7 @@ def run_plan(
     placement: Placement | None = None,
     id_block_size: int | None = None,
     slots: int | None = None,
+    nodes: int | None = None,
     worker_slots: int = 0,
     worker_start_seconds: float = 60,
     lost_worker_share: float = 0,
@@ -94,6 +98,8 @@ def run_plan(
         Use this block size instead of the recommended one.
     slots
         Use this number of trainer slots, over all nodes, instead of the recommended one.
+    nodes
+        The nodes that have those slots. The default is one for every six slots, and at least three.
     worker_slots
         In a wave, an autoscaler adds up to this many slots of `expunge worker`.
     worker_start_seconds
@@ -124,7 +130,8 @@ def run_plan(
     settings = load_initial_config(config)
     if not 0 < predictions_per_second <= 1e9:
         raise InvalidInputError(f"--predictions-per-second must be above 0 and at most 1e9: {predictions_per_second}")
-    for name, value in {"slice-days": slice_days, "record-bytes": record_bytes, "state-bytes": state_bytes}.items():
+    sizes = {"slice-days": slice_days, "nodes": nodes, "record-bytes": record_bytes, "state-bytes": state_bytes}
+    for name, value in sizes.items():
         if value is not None and not 1 <= value <= 2**50:
             raise InvalidInputError(f"--{name} must be from 1 to 2^50: {value}")
     placement_warnings = []
@@ -161,6 +168,7 @@ def run_plan(
         if id_block_size is None
         else id_block_size,
         slot_count=slots,
+        node_count=max(MIN_NODE_COUNT, math.ceil(slots / SLOTS_PER_NODE)) if nodes is None else nodes,
         workers={
             "max_slot_count": worker_slots,
             "start_seconds": worker_start_seconds,
