@@ -122,7 +122,7 @@ class SimulatedPool(rpc.RpcPool):
         peer, server = network.nodes[host], network.servers[host]
 
         async def handle_request() -> bytes | ExpungeError:
-            routes = server.find_routes(memoryview(TOKEN.encode())) or {}
+            routes = server.find_permission(memoryview(TOKEN.encode())).routes
             try:
                 reply = await server.start_handler(routes, type(request).__name__, memoryview(body))[0]
             except ExpungeError as error:
