@@ -9,15 +9,12 @@ import sys
 import tempfile
 import time
 import urllib.request
-from collections import Counter
-from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
 from pathlib import Path
 
 import numpy as np
-import psutil
 import pyarrow as pa
+from role_usage import measure_phase
 
 from benchmarks.harness.clusters import Endpoints, wait_until_settled
 from benchmarks.harness.stages import summarize_stages
@@ -32,29 +29,6 @@ CONFIG = f"""
     training.slots_per_node = {SLOT_COUNT}
     serving.processes_per_node = 1
 """
-
-
-def read_usage(cluster: TemporaryCluster) -> Counter[tuple[str, str]]:
-    totals: Counter[tuple[str, str]] = Counter()
-    for entry in cluster.read_description().processes:
-        process = psutil.Process(entry.pid)
-        role = "etcd" if entry.role == "etcd" else process.cmdline()[0].rpartition("/")[2].partition("-")[0].strip()
-        totals[role, "CPU-s"] += sum(process.cpu_times()[:2])
-        totals[role, "MB read"] += process.io_counters().read_chars / 1e6
-        totals[role, "MB written"] += process.io_counters().write_chars / 1e6
-        totals[role, "MB private"] += process.memory_full_info().uss / 1e6
-    return totals
-
-
-@contextmanager
-def measure_phase(cluster: TemporaryCluster, name: str) -> Iterator[None]:
-    initial, start_time = read_usage(cluster), time.monotonic()
-    yield
-    print(f"{name}: {time.monotonic() - start_time:.1f} s")
-    usage = read_usage(cluster)
-    for role in sorted({role for role, _ in usage}):
-        values = (f"{usage[key] - initial[key]:8.1f} {key[1]}" for key in usage if key[0] == role)
-        print(f"  {role:11}", *values, flush=True)
 
 
 def scrape_metrics(endpoints: Endpoints) -> dict[str, tuple[int, bytes]]:
