@@ -69,7 +69,7 @@ REPLACED_ROLES = ("trainer", "predictor", "store", "reducer")
 MONITORING_PATHS = ("/v1/status", "/metrics")
 MONITORING_REQUEST_COUNT = 5
 REQUEST_ID_COUNT = 100_000
-LEADER_SIGNALS = {"kill": signal.SIGKILL, "pause": signal.SIGSTOP}
+LEADER_FAULTS = ("kill", "pause", "machine", "zone")
 # An erasure is scheduled this long before its send, so that its stand-in sees it in time.
 LEAD_SECONDS = 0.05
 ACKNOWLEDGED, RETRAINED = ERASURE_STATES.index("acknowledged"), ERASURE_STATES.index("retrained")
@@ -177,8 +177,18 @@ class FleetDriver:
         while self._arguments.erasure_rate:
             send_time += generator.exponential(1 / self._arguments.erasure_rate)
             await asyncio.sleep(max(send_time - LEAD_SECONDS - time.monotonic(), 0))
-            node_index = int(size.nodes * generator.random() ** 3)
+            node_index = self._select_gateway(int(size.nodes * generator.random() ** 3))
             self._shared.schedule_erasure(generator.integers(size.shards), 1, node_index, send_time)
+
+    def _select_gateway(self, index: int) -> int:
+        """Clients use no gateway that the fault will cut off."""
+        index %= self._shared.size.nodes
+        return self._select_gateway(index + 1) if index in self._list_failing_nodes() else index
+
+    def _list_failing_nodes(self) -> range:
+        leader_index = int(self._leader_node.removeprefix("node-"))
+        ends = {"machine": leader_index + 1, "zone": self._shared.size.nodes}
+        return range(leader_index, ends.get(self._arguments.leader_fault, 0), QUORUM_SIZE)
 
     async def _request_statuses(self) -> None:
         while self._arguments.status_rate:
@@ -192,7 +202,7 @@ class FleetDriver:
             min(REQUEST_ID_COUNT, account_count - start) for start in range(0, account_count, REQUEST_ID_COUNT)
         ]
         indexes = [
-            shared.schedule_erasure(ALL_SHARDS, id_count, index % shared.size.nodes, start_time)
+            shared.schedule_erasure(ALL_SHARDS, id_count, self._select_gateway(index), start_time)
             for index, id_count in enumerate(id_counts)
         ]
         async with self._fail_leader(), asyncio.timeout(self._arguments.timeout_seconds):
@@ -202,18 +212,30 @@ class FleetDriver:
 
     @contextlib.asynccontextmanager
     async def _fail_leader(self) -> AsyncIterator[None]:
-        """A killed controller restarts within a second. A paused one is silent like a lost machine, until the end."""
+        """A killed controller restarts within a second. The other faults last until the end of the wave.
+
+        `machine` pauses all processes of the leader's node, and cuts its stand-in off. `zone` cuts off its whole zone.
+        """
         if (fault := self._arguments.leader_fault) is None:
             yield
             return
         await asyncio.sleep(LEAD_SECONDS + 1)
-        (pid,) = self._cluster.signal_processes(LEADER_SIGNALS[fault], self._leader_node, "controller")
+        processes = [
+            process
+            for node, role, process in list_processes(self._cluster)
+            if node == self._leader_node
+            and (role == "controller" or (self._list_failing_nodes() and role not in REPLACED_ROLES))
+        ]
+        self._shared.is_cut_off[list(self._list_failing_nodes())] = True
+        for process in processes:
+            process.send_signal(signal.SIGKILL if fault == "kill" else signal.SIGSTOP)
         try:
             await self._isolate_leader()
             yield
         finally:
-            if fault == "pause":
-                os.kill(pid, signal.SIGKILL)
+            self._shared.is_cut_off[:] = False
+            for process in processes if fault != "kill" else ():
+                process.resume()
 
     def _time_requests(self, path: str) -> dict[str, float]:
         """A real gateway answers them, one after the other."""
@@ -339,11 +361,14 @@ class FleetDriver:
 def list_disks(cluster: TemporaryCluster, settings: ProcessSettings, node_count: int) -> list[tuple[NodeConfig, str]]:
     """The nodes beyond the quorum's share one address, whose ports the cluster has reserved and does not use."""
     members = settings.config.cluster.nodes
-    disks = [(node, load_disk_id(cluster.data_directory / node.name)) for node in members]
     port = cluster.base_port + QUORUM_SIZE * PORTS_PER_NODE
-    return disks + [
-        (NodeConfig(f"node-{index}", members[0].host, port, members[index % QUORUM_SIZE].zone), secrets.token_hex(16))
+    disks = [(node, load_disk_id(cluster.data_directory / node.name)) for node in members] + [
+        (NodeConfig(f"node-{index}", members[0].host, port), secrets.token_hex(16))
         for index in range(QUORUM_SIZE, node_count)
+    ]
+    return [
+        (msgspec.structs.replace(node, zone=f"zone-{index % QUORUM_SIZE}"), disk_id)
+        for index, (node, disk_id) in enumerate(disks)
     ]
 
 
@@ -400,7 +425,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--status-rate", type=float, default=0, help="status requests a second, under the load")
     parser.add_argument("--job-seconds", type=float, default=0.3, help="the mean duration of a retrain")
     parser.add_argument("--waves", type=int, nargs="*", default=[500_000, 5_000_000], help="the accounts of each wave")
-    parser.add_argument("--leader-fault", choices=LEADER_SIGNALS, help="what happens a second into each wave")
+    parser.add_argument("--leader-fault", choices=LEADER_FAULTS, help="what happens a second into each wave")
     parser.add_argument("--waits-for-purge", action="store_true", help="end only when every erasure is purged")
     parser.add_argument("--idle-seconds", type=float, default=3)
     parser.add_argument("--tokenless-seconds", type=float, default=4)

@@ -28,7 +28,7 @@ from expunge import protocol
 from expunge.config import NodeConfig, ProcessSettings
 from expunge.control.quorum.lease import NO_VERSION, Lease
 from expunge.control.state.deltas import compute_list_digest, compute_nodes_digest
-from expunge.errors import ExpungeError, OverloadedError
+from expunge.errors import ExpungeError, OverloadedError, UnavailableError
 from expunge.formats import (
     ERASURE_ID_BYTES,
     ERASURE_STATES,
@@ -132,6 +132,7 @@ class SharedState:
         # By shard, the number of `erasures` that its last train job and its last rewrite have seen.
         self.trained_counts = create_shared_array(size.shards, "i8")
         self.clean_counts = create_shared_array(size.shards, "i8")
+        self.is_cut_off = create_shared_array(size.nodes, "?")
         self.controls = create_shared_array(
             1, [("erasure_count", "i8"), ("record_rate", "f8"), ("tokenless_predictors", "i8"), ("stop_reason", "U100")]
         )[0]
@@ -191,6 +192,22 @@ class AgentConnection:
     async def call(self, host: str, port: int, request: protocol.Request[Any], timeout_seconds: float) -> Any:
         reply = await self._handlers[type(request)](request)
         return rpc._create_reply_decoder(type(request)).decode(reply) if isinstance(reply, msgspec.Raw) else reply
+
+
+class InterruptiblePool(rpc.RpcPool):
+    """While its node is cut off, a call sends nothing and receives nothing."""
+
+    def __init__(self, token: str, is_cut_off: Callable[[], bool]) -> None:
+        super().__init__(token, None)
+        self._is_cut_off = is_cut_off
+
+    async def call(self, host: str, port: int, request: protocol.Request[Any], timeout_seconds: float) -> Any:
+        if not self._is_cut_off():
+            reply = await super().call(host, port, request, timeout_seconds)
+            if not self._is_cut_off():
+                return reply
+        await asyncio.sleep(min(timeout_seconds, 3))
+        raise UnavailableError("the node is cut off")
 
 
 class StandInLoader:
@@ -312,7 +329,7 @@ class StandInNode:
         return self._tasks.create_task(coroutine)
 
     def _create_pool(self) -> rpc.RpcPool:
-        return rpc.RpcPool(self._settings.secrets.internal_token, None)
+        return InterruptiblePool(self._settings.secrets.internal_token, lambda: self._shared.is_cut_off[self._index])
 
     def _create_leader_client(self) -> LeaderCaller:
         return LeaderClient(self._create_pool(), self._settings)
@@ -525,6 +542,8 @@ class StandInNode:
             if is_tokenless:
                 rounds.request_round()  # Another request always waits, and only a sample is timed.
 
+        # It may be stopped from a cut until it has a lease again.
+        is_excused = False
         is_tokenless, counted_round_number, counted_version_count = False, 0, 0
         loader, pool = StandInLoader(lease, check_version), self._create_pool()
         link = AgentLink(self._agent, self._settings)
@@ -548,7 +567,9 @@ class StandInNode:
             )
             counted_round_number, counted_version_count = lease.started_round_number, loader.applied_count
             counts[Count.SAMPLES] += 1
-            if rounds.stop_reason or not rounds.has_lease:
+            is_stopped = rounds.stop_reason or not rounds.has_lease
+            is_excused = shared.is_cut_off[self._index] or (is_excused and is_stopped)
+            if is_stopped and not is_excused:
                 counts[Count.STOPPED_SAMPLES] += 1
                 shared.controls["stop_reason"] = rounds.stop_reason or "it has not started"
             if is_tokenless := predictor_index < shared.controls["tokenless_predictors"]:
