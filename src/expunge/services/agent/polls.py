@@ -21,10 +21,11 @@ POLL_TIMEOUT_SECONDS = 10
 # limit grows with the nodes, since only the leader of many has to save messages (journal/decisions/node-agent.md).
 GATHER_SECONDS_PER_NODE = 100e-6
 MAX_GATHER_SECONDS = 0.01
-# With MAX_DEFERRED_INTERVALS, it is below `NEXT_POLL_TIMEOUT_SECONDS`.
-MAX_INTERVAL_SECONDS = 0.1
-# A poll that its predictor will soon replace waits for that, for this many intervals at most.
-MAX_DEFERRED_INTERVALS = 1.5
+# A poll that its predictor will soon replace waits for that.
+DEFERRAL_SECONDS_PER_NODE = 750e-6
+MAX_DEFERRAL_SECONDS = 0.15
+# With MAX_DEFERRAL_SECONDS, it is below `NEXT_POLL_TIMEOUT_SECONDS`.
+MAX_INTERVAL_SECONDS = 0.05
 # The batches of one acknowledgment.
 BURST_COUNT = 6
 
@@ -84,7 +85,7 @@ class PollBatcher:
         ):
             self._schedule_batch()
         elif expects_successor:
-            self._gather_polls(MAX_DEFERRED_INTERVALS * self._get_interval_seconds())
+            self._gather_polls(min(self.node_count * DEFERRAL_SECONDS_PER_NODE, MAX_DEFERRAL_SECONDS))
         else:
             self._gather_polls(self._get_gather_seconds())
         return reply

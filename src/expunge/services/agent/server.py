@@ -25,7 +25,7 @@ from expunge.transport.rpc import Handler, RpcPool
 from expunge.transport.secrets_file import create_internal_pool, create_internal_server
 
 # The batches a second that the leader gets from all agents. A slot is idle while its poll waits, so those have more.
-MAX_PREDICTOR_BATCH_RATE = 2000
+MAX_PREDICTOR_BATCH_RATE = 4000
 MAX_TRAINER_BATCH_RATE = 8000
 # Each job makes the leader examine its trainer's whole batch again, so a node with more slots has several.
 MAX_BATCH_TRAINER_COUNT = 8
