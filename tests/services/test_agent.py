@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from types import NoneType
 
 import msgspec
 import pytest
@@ -11,6 +12,7 @@ from expunge import protocol
 from expunge.cluster.ports import reserve_ports
 from expunge.config import NodeConfig, ProcessSettings
 from expunge.control.leader.poll_batches import BatchReplies, PollPredictors, PollTrainers
+from expunge.control.leader.report_batches import ReportJobs
 from expunge.control.quorum.grantor import LeaseReply, RenewLease
 from expunge.control.quorum.lease import Lease
 from expunge.errors import AttemptClosedError, ForeignNodeError, StateChangedError
@@ -81,7 +83,14 @@ async def node(tmp_path):
                 await asyncio.Event().wait()
 
         stack.callback(asyncio.create_task(run_agent()).cancel)
-        leader_types = (PollTrainers, PollPredictors, protocol.PollJobs, protocol.FailJob, protocol.ReleasePredictor)
+        leader_types = (
+            PollTrainers,
+            PollPredictors,
+            ReportJobs,
+            protocol.PollJobs,
+            protocol.FailJob,
+            protocol.ReleasePredictor,
+        )
         node.servers = {}
         for service, handlers in {
             "agent": {request_type: node.make_pausable(item) for request_type, item in (await started).items()},
@@ -138,7 +147,8 @@ async def test_batch_has_only_the_last_poll_of_a_predictor_and_none_after_its_re
 
 
 async def test_poll_of_a_loading_predictor_waits_for_its_successor_in_a_large_cluster(node, monkeypatch):
-    monkeypatch.setattr(agent_polls, "MAX_DEFERRED_INTERVALS", 6000)
+    monkeypatch.setattr(agent_polls, "DEFERRAL_SECONDS_PER_NODE", 3)
+    monkeypatch.setattr(agent_polls, "MAX_DEFERRAL_SECONDS", 600)
     first = asyncio.create_task(node.leader.call(create_version_poll(1)))
     update = protocol.VersionUpdate(VersionHeader(2, []), {}, 0, [])
     (await node.calls.get())[1].set_result(BatchReplies([msgspec.Raw(msgspec.msgpack.encode(update))], [0], 200))
@@ -151,6 +161,22 @@ async def test_poll_of_a_loading_predictor_waits_for_its_successor_in_a_large_cl
     with pytest.raises(StateChangedError):
         await loading
     loaded.cancel()
+
+
+async def test_reports_that_arrive_during_a_call_share_the_next_and_get_their_own_results(node, monkeypatch):
+    monkeypatch.setattr("expunge.services.agent.reports.MIN_BATCHED_NODE_COUNT", 0)
+    reports = [protocol.AnnounceJobEnd(attempt_id) for attempt_id in range(3)]
+    first = asyncio.create_task(node.leader.call(reports[0]))
+    _, first_reply = await node.calls.get()
+    others = [asyncio.create_task(node.leader.call(report)) for report in reports[1:]]
+    unbatched = asyncio.create_task(node.leader.call(protocol.FailJob(9, "")))
+    (await node.calls.get())[1].set_result(None)
+    first_reply.set_result([None])
+    batch, reply = await node.calls.get()
+    assert batch == ReportJobs(reports[1:], [])
+    reply.set_result([(AttemptClosedError.code, "closed"), None])
+    results = await asyncio.gather(first, *others, unbatched, return_exceptions=True)
+    assert [type(result) for result in results] == [NoneType, AttemptClosedError, NoneType, NoneType]
 
 
 async def test_error_of_the_leader_reaches_the_caller(node):

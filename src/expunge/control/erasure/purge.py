@@ -22,7 +22,7 @@ from expunge.protocol import PollSweep, ShardSnapshot, SweepView
 ROUND_INTERVAL_SECONDS = 0.5
 MIN_ROUND_INTERVAL_SECONDS = 0.1
 # A round costs the leader a poll and a view for each store, so a large cluster has no faster ones for a waiting purge.
-MAX_VIEWS_PER_SECOND = 400
+MAX_VIEWS_PER_SECOND = 160
 # In a wave each view lists most shards, and makes each store delete and read files. Most of that can follow the wave.
 MAX_WAVE_VIEWS_PER_SECOND = 16
 MAX_WAVE_ROUND_INTERVAL_SECONDS = 3

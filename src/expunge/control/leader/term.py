@@ -35,6 +35,7 @@ from expunge.control.leader.held_polls import HeldPoll, HeldPolls
 from expunge.control.leader.history import HistoryOffloader
 from expunge.control.leader.poll_batches import PollBatch, PollPredictors
 from expunge.control.leader.polls import POLL_TYPES, TopicTracker, answer_poll, apply_poll, list_topics, release_batch
+from expunge.control.leader.report_batches import ReportJobs, apply_reports
 from expunge.control.machine import CommitWatermark, ControlMachine
 from expunge.errors import (
     CatalogChangedError,
@@ -246,8 +247,8 @@ class Leader:
                 self.machine.predictors.record_poll(poll, now)
             self.has_unanswered_poll = self._has_new_report = True
             self._hold_poll(self._version_polls, _create_held_poll(request, caller, now), now)
-        elif isinstance(request, protocol.FinishShardJob):
-            self._queue_request(_PendingRequest(caller, partial(self.machine.handle_request, request)))
+        elif isinstance(request, ReportJobs):
+            self._queue_request(_PendingRequest(caller, partial(apply_reports, self.machine, request)))
         elif isinstance(request, POLL_TYPES):
             apply_request = partial(apply_poll, self.machine, request)
             self._queue_request(_PendingRequest(caller, apply_request, poll=_create_held_poll(request, caller, now)))

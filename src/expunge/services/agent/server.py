@@ -13,6 +13,7 @@ from expunge.formats import ClusterIdentity
 from expunge.protocol import Reply, Request
 from expunge.services.agent.polls import PollBatcher
 from expunge.services.agent.protocol import FORWARDED_REQUEST_TYPES, ForwardRound, ProbeAgent
+from expunge.services.agent.reports import ReportBatcher
 from expunge.services.agent.rounds import RoundBatcher
 from expunge.services.grantor.client import GrantorClient
 from expunge.services.identity import create_identity, describe_object_store
@@ -41,10 +42,11 @@ class Agent:
         self._tasks = tasks
         self._trainer_batchers: list[PollBatcher] = []
         self._predictors = PollBatcher(self._leader, PollPredictors, MAX_PREDICTOR_BATCH_RATE, tasks)
+        self._reports = ReportBatcher(self._leader, self._count_nodes, tasks)
         self._rounds = RoundBatcher(
             GrantorClient(pool, open_quorum_view(settings)),
             settings.config.serving.processes_per_node,
-            lambda: self._predictors.node_count,
+            self._count_nodes,
             tasks,
         )
 
@@ -52,12 +54,17 @@ class Agent:
         return {
             **dict.fromkeys(FORWARDED_REQUEST_TYPES, self._forward_request),
             protocol.PollJobs: self._hold_job_poll,
+            protocol.AnnounceJobEnd: self._reports.forward_report,
+            protocol.FinishShardJob: self._reports.forward_report,
             protocol.PollVersion: self._predictors.hold_version_poll,
             protocol.ReleasePredictor: self._release_predictor,
             SelectTombstones: self.ledger.select_tombstones,
             ForwardRound: self._rounds.forward_round,
             ProbeAgent: self._get_identity,
         }
+
+    def _count_nodes(self) -> int:
+        return max(batcher.node_count for batcher in (self._predictors, *self._trainer_batchers))
 
     def _hold_job_poll(self, request: protocol.PollJobs) -> asyncio.Future[msgspec.Raw]:
         batchers = self._trainer_batchers

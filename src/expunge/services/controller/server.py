@@ -16,6 +16,7 @@ import msgspec
 from expunge import formats, protocol
 from expunge.config import ProcessSettings
 from expunge.control.leader.poll_batches import PollPredictors, PollTrainers
+from expunge.control.leader.report_batches import ReportJobs
 from expunge.control.leader.term import MAX_COMMIT_SECONDS
 from expunge.errors import ClusterReplacedError, ExpungeError, NotLeaderError, RolledBackError, UnavailableError
 from expunge.services.clock import follow_hardware_clock
@@ -284,7 +285,7 @@ async def run_controller(settings: ProcessSettings, stop: asyncio.Event) -> None
         if request_type.__module__ == protocol.__name__
     }
     handlers[protocol.ProbeLeader] = controller.answer_probe
-    handlers |= dict.fromkeys((PollTrainers, PollPredictors, GetStatusSummary), controller.handle_request)
+    handlers |= dict.fromkeys((PollTrainers, PollPredictors, ReportJobs, GetStatusSummary), controller.handle_request)
     handlers[protocol.PollGrantor] = controller.answer_grantor
     handlers[VerifyArchiveAccess] = ArchiveVerifier(settings).verify_access
     handlers[ProbeArchiveWrite] = partial(probe_archive_write, settings)

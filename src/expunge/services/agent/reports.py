@@ -1,0 +1,54 @@
+"""Carries the reports of a node's jobs to the leader (`report_batches.py`).
+
+In a large cluster, those that arrive while a call is unanswered share the next. So the busier the leader is, the fewer
+messages it gets.
+"""
+
+import asyncio
+from collections.abc import Callable
+
+from expunge.control.leader.report_batches import ReportJobs
+from expunge.errors import ExpungeError, create_error
+from expunge.protocol import AnnounceJobEnd, FinishShardJob
+from expunge.services.leader_client import LeaderCaller
+
+# With fewer nodes, the wait would cost a slot more than the message costs the leader.
+MIN_BATCHED_NODE_COUNT = 16
+
+
+class ReportBatcher:
+    def __init__(self, leader: LeaderCaller, count_nodes: Callable[[], int], tasks: asyncio.TaskGroup) -> None:
+        self._leader = leader
+        self._count_nodes = count_nodes
+        self._tasks = tasks
+        self._announcements: dict[asyncio.Future[None], AnnounceJobEnd] = {}
+        self._results: dict[asyncio.Future[None], FinishShardJob] = {}
+        self._open_call_count = 0
+
+    def forward_report(self, request: AnnounceJobEnd | FinishShardJob) -> asyncio.Future[None]:
+        reply: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        if isinstance(request, AnnounceJobEnd):
+            self._announcements[reply] = request
+        else:
+            self._results[reply] = request
+        if not self._open_call_count or self._count_nodes() < MIN_BATCHED_NODE_COUNT:
+            self._open_call_count += 1
+            self._tasks.create_task(self._send_reports())
+        return reply
+
+    async def _send_reports(self) -> None:
+        while replies := [*self._announcements, *self._results]:
+            request = ReportJobs(list(self._announcements.values()), list(self._results.values()))
+            self._announcements, self._results = {}, {}
+            try:
+                results = await self._leader.call(request)
+            except ExpungeError as error:
+                results = [(error.code, str(error))] * len(replies)
+            for reply, result in zip(replies, results, strict=True):
+                if reply.done():
+                    continue  # Its caller was cancelled.
+                if result is None:
+                    reply.set_result(None)
+                else:
+                    reply.set_exception(create_error(*result))
+        self._open_call_count -= 1
