@@ -277,7 +277,7 @@ def get_job_priority(shard: Shard) -> JobPriority:
     That user may be older than the wave's accounts, which makes the shard's job the longest of the wave.
     A shard whose training keeps failing goes behind the erasures that its last attempt preceded in the queue (P7).
     """
-    if (backoff := shard.backoffs["train"]).retry_sequence:
+    if (backoff := shard.get_backoff("train")).retry_sequence:
         return JobPriority(backoff.retry_sequence, True, backoff.retry_time, shard.record.index)
     is_urgent = shard.is_in_wave and shard.has_individual_erasure and not shard.is_voting
     sequence = 0 if is_urgent else shard.untrained[0].sequence

@@ -226,7 +226,8 @@ class ShardTransitions:
         """Commit a rewrite. A train job's result waits in its attempt until `publication.py` publishes it."""
         shard, attempt = self._trainers.get_attempt(result.attempt_id)
         self._trainers.record_finish(attempt)
-        shard.backoffs[attempt.job.kind].node_failure_counts.clear()
+        if backoff := shard.backoffs.get(attempt.job.kind):
+            backoff.node_failure_counts.clear()
         if attempt.job.kind == "rewrite":
             self._commit_rewrite(shard, attempt, result, now, unix_time)
         elif attempt.result is None:

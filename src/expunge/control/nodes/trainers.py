@@ -334,7 +334,7 @@ class TrainerPool:
         """
         free_trainers = self._get_suitable_trainers(job)
         node_names = chain([self.get_preferred_node(shard)], self.list_segment_nodes(shard), free_trainers)
-        if counts := shard.backoffs[job.kind].node_failure_counts:
+        if counts := shard.get_backoff(job.kind).node_failure_counts:
             min_count = min(counts[name] for name in free_trainers)
             free_trainers = {name: by_id for name, by_id in free_trainers.items() if counts[name] == min_count}
         if trainer := self._find_free_trainer(node_names, free_trainers, now):

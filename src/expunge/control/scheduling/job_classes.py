@@ -91,7 +91,7 @@ class JobClass:
         """Return the ready time, or the end of the shard's backoff if that is later."""
         if (ready_time := self.get_ready_time(shard, conditions)) == math.inf:
             return math.inf
-        return max(ready_time, shard.backoffs[self.kind].retry_time)
+        return max(ready_time, shard.get_backoff(self.kind).retry_time)
 
 
 # Rewrite jobs

@@ -41,6 +41,8 @@ class WaitingShards:
         self._priorities: list[JobPriority] = []
         self._home_priorities: dict[str, list[JobPriority]] = {}
         self._owned_priorities: dict[str, dict[str, list[JobPriority]]] = {}
+        # Most jobs start at their home, so an entry is added to `_owned_priorities` only when that is searched.
+        self._unindexed_entries: dict[int, _Entry] = {}
 
     def __len__(self) -> int:
         return len(self._priorities)
@@ -59,18 +61,23 @@ class WaitingShards:
             now = entry.queue_time
             self.remove_shard(shard)
         home_name, owner_names = self._trainers.get_preferred_node(shard), self._trainers.list_segment_nodes(shard)
-        self._entries[shard.record.index] = _Entry(shard, priority, home_name, owner_names, now)
+        entry = _Entry(shard, priority, home_name, owner_names, now)
+        self._entries[shard.record.index] = self._unindexed_entries[shard.record.index] = entry
         bisect.insort(self._priorities, priority)
         bisect.insort(self._home_priorities.setdefault(home_name, []), priority)
-        for name in owner_names:
-            bisect.insort(self._owned_priorities.setdefault(name, {}).setdefault(home_name, []), priority)
+
+    def _index_owners(self) -> None:
+        for _, priority, home_name, owner_names, _ in self._unindexed_entries.values():
+            for name in owner_names:
+                bisect.insort(self._owned_priorities.setdefault(name, {}).setdefault(home_name, []), priority)
+        self._unindexed_entries.clear()
 
     def remove_shard(self, shard: Shard) -> None:
         if (entry := self._entries.pop(shard.record.index, None)) is None:
             return
-        del self._priorities[bisect.bisect_left(self._priorities, entry.priority)]
+        _delete_priority(self._priorities, entry.priority)
         _remove_priority(self._home_priorities, entry.home_name, entry.priority)
-        for name in entry.owner_names:
+        for name in () if self._unindexed_entries.pop(shard.record.index, None) else entry.owner_names:
             _remove_priority(self._owned_priorities[name], entry.home_name, entry.priority)
             if not self._owned_priorities[name]:
                 del self._owned_priorities[name]
@@ -106,6 +113,7 @@ class WaitingShards:
             _, priorities = min(zip(map(node_loads.__getitem__, names), queues, strict=True))
             if is_eligible(priorities[0]) or is_eligible((priorities := min(queues))[0]):
                 return priorities[0]
+        self._index_owners()
         free_owner_names = filter(self._owned_priorities.__contains__, node_loads)
         for name in chain(filter(node_loads.__contains__, first.owner_names), free_owner_names):
             if candidates := [
@@ -119,6 +127,10 @@ class WaitingShards:
 
 def _remove_priority(queues: dict[str, list[JobPriority]], name: str, priority: JobPriority) -> None:
     priorities = queues[name]
-    del priorities[bisect.bisect_left(priorities, priority)]
+    _delete_priority(priorities, priority)
     if not priorities:
         del queues[name]
+
+
+def _delete_priority(priorities: list[JobPriority], priority: JobPriority) -> None:
+    del priorities[0 if priorities[0] is priority else bisect.bisect_left(priorities, priority)]

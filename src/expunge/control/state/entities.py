@@ -202,6 +202,9 @@ class Backoff:
     retry_sequence: int = 0
 
 
+_NO_BACKOFF = Backoff()
+
+
 @dataclass(slots=True, eq=False)
 class Shard:
     record: ShardRecord
@@ -300,11 +303,15 @@ class Shard:
     @property
     def is_training_retried(self) -> bool:
         """Whether a train job has failed since the last publication."""
-        return self.backoffs["train"].last_failure_time > -math.inf
+        return self.get_backoff("train").last_failure_time > -math.inf
 
     @property
     def is_expiring(self) -> bool:
         return self.record.trained_cutoff_day < self.record.cutoff_day
+
+    def get_backoff(self, kind: JobKind) -> Backoff:
+        """The caller must not change the result. Unlike `backoffs[kind]`, this creates none for each job."""
+        return self.backoffs.get(kind, _NO_BACKOFF)
 
     def get_untrained_batch_number(self) -> int | None:
         if self.record.untrained_batch_number is not None:
