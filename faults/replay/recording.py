@@ -23,6 +23,7 @@ from faults.cluster import get_process_label, signal_processes
 from faults.disk_search import DiskSearcher, decode_file
 from faults.history import RECOVERY_TIMEOUT_SECONDS
 from faults.namespaces import enter_private_namespaces
+from faults.next_build import create_next_build
 from faults.replay.clients import FIRST_MAX_AGE_DAYS, SECOND_MAX_AGE_DAYS, Clients
 from faults.replay.events import EventLog
 from tests.support.garage import Garage, run_garage
@@ -50,6 +51,8 @@ class Options:
     erasures_per_second: float = 5
     padding_id_count: int = 0
     """Unknown users in one of 20 erasures. From 4,097 on, a job reads only its shard's part of the ledger entry."""
+    mixed_releases: bool = False
+    """Each node that restarts runs this build or that of `next_build.py`, at random."""
 
 
 class Recording:
@@ -94,7 +97,11 @@ class Recording:
             await self._record_final_state()
 
     async def _inject_faults(self) -> None:
+        builds, build_random = [self._cluster.build_directory], random.Random(self._options.seed)
+        if self._options.mixed_releases:
+            builds.append(await asyncio.to_thread(create_next_build, self._cluster.directory / "next"))
         for index in range(self._options.fault_count):
+            self._cluster.build_directory = build_random.choice(builds)
             await asyncio.sleep(self._random.uniform(1, 4))
             if index == self._options.fault_count // 2:
                 await self._lower_retention()
