@@ -128,6 +128,14 @@ def answer_poll(machine: ControlMachine, request: protocol.Request[Any], is_expi
     return None
 
 
+def add_heartbeats(machine: ControlMachine, request: protocol.Request[Any], result: Any, now: float) -> Any:
+    """Return `result` with a reply for every trainer of a batch that would soon expire, which saves that exchange."""
+    if not isinstance(request, PollTrainers):
+        return result
+    pairs = zip(request.polls, result.replies, strict=True)
+    return BatchResult([reply or _answer_trainer(machine, poll, True, now) for poll, reply in pairs])
+
+
 def release_batch(
     machine: ControlMachine, batch: protocol.Request[Any], now: float, replies: list[Any] | None = None
 ) -> BatchResult:

@@ -34,7 +34,15 @@ from expunge.control.leader.feed_pages import read_feed_page
 from expunge.control.leader.held_polls import HeldPoll, HeldPolls
 from expunge.control.leader.history import HistoryOffloader
 from expunge.control.leader.poll_batches import PollBatch, PollPredictors
-from expunge.control.leader.polls import POLL_TYPES, TopicTracker, answer_poll, apply_poll, list_topics, release_batch
+from expunge.control.leader.polls import (
+    POLL_TYPES,
+    TopicTracker,
+    add_heartbeats,
+    answer_poll,
+    apply_poll,
+    list_topics,
+    release_batch,
+)
 from expunge.control.leader.report_batches import ReportJobs, apply_reports
 from expunge.control.machine import CommitWatermark, ControlMachine
 from expunge.errors import (
@@ -219,7 +227,8 @@ class Leader:
                 self.admission.handle_lookup(event)
             case events.EntryAppended():
                 self.admission.handle_append(event.head)
-                self.has_urgent_input = True
+                # The fences of steady erasures wait for the next version in any case.
+                self.has_urgent_input |= not self.machine.dispatcher.conditions.are_erasures_steady
             case events.FinishedErasuresStored() | events.VersionHistoryStored():
                 self._history.handle_confirmation(event)
             case events.LedgerCommandFailed():
@@ -429,6 +438,8 @@ class Leader:
             is_expired = now >= poll.expiry_time
             try:
                 result = answer_poll(self.machine, poll.request, is_expired, now)
+                if result and not is_expired and now >= poll.expiry_time - POLL_SECONDS / 2:
+                    result = add_heartbeats(self.machine, poll.request, result, now)
             except UnavailableError as error:
                 result = error
             if result is not None or is_expired:

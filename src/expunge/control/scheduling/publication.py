@@ -22,6 +22,8 @@ from expunge.formats import Voter
 # Up to this limit, the interval between groups is a multiple of the time that the predictors took to load the last.
 MAX_ANNOUNCEMENT_INTERVAL_SECONDS = 0.5
 INTERVAL_TO_LOAD_TIME_RATIO = 4
+# Steady erasures may drop few shards, so their acknowledgments wait while those are unpublished.
+STEADY_INTERVAL_TO_LOAD_TIME_RATIO = 2
 # These apply to a group that only adds new records to voting shards. A version costs every node the same CPU time and
 # bytes however little it changes (journal/decisions/striped-sums.md).
 MAX_INGEST_INTERVAL_SECONDS = 1
@@ -215,8 +217,10 @@ class ModelPublisher:
         if self._has_announced_group():
             return False
         elapsed_seconds = now - self._announcement_time
+        is_steady = self._conditions.are_erasures_steady and not self._conditions.is_wave_running
+        ratio = STEADY_INTERVAL_TO_LOAD_TIME_RATIO if is_steady else INTERVAL_TO_LOAD_TIME_RATIO
         interval_seconds = max(
-            min(INTERVAL_TO_LOAD_TIME_RATIO * self._load_seconds, MAX_ANNOUNCEMENT_INTERVAL_SECONDS),
+            min(ratio * self._load_seconds, MAX_ANNOUNCEMENT_INTERVAL_SECONDS),
             self._conditions.version_interval_seconds,
         )
         if self._is_wave_trained():
