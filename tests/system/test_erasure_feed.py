@@ -1,10 +1,11 @@
-"""`GET /v1/erasures` and the SDK's iterator, across failovers and a restart of a real cluster."""
+"""`GET /v1/erasures` and the SDK's iterator, across a failover, a restart and a restore of a real cluster."""
 
 import signal
 
 from expunge import AsyncClient
 from expunge.cluster.credentials import read_secrets
 from expunge.formats import ERASURE_STATES
+from tests.support.restores import run_backup, run_restore
 from tests.support.system import create_config, create_records, send_request
 from tests.support.waiting import WAIT_SECONDS
 
@@ -18,7 +19,7 @@ def read_until_purged(client, cursor, erasure_id, changes):
     raise AssertionError("the iterator has ended")
 
 
-async def test_every_state_arrives_across_a_failover_and_a_restart(start_cluster):
+async def test_every_state_arrives_across_a_failover_a_restart_and_a_restore(start_cluster, tmp_path):
     cluster = start_cluster(create_config(min_slice_seconds=0.1), metadata="etcd")
     description, changes = cluster.read_description(), []
     with cluster.create_client() as client:
@@ -33,9 +34,17 @@ async def test_every_state_arrives_across_a_failover_and_a_restart(start_cluster
             ("purged", 6, "T-1"),
         ]
         leader_node = client.get_status().leader_node
-        for index, interrupt in enumerate(
-            [lambda: cluster.signal_processes(signal.SIGKILL, leader_node, "controller"), cluster.start], 1
-        ):
+        run_backup(cluster, tmp_path / "backup")
+
+        def kill_leader():
+            cluster.signal_processes(signal.SIGKILL, leader_node, "controller")
+
+        def restore_backup():
+            cluster.stop()
+            run_restore(cluster, tmp_path / "backup")
+            cluster.start()
+
+        for index, interrupt in enumerate([kill_leader, cluster.start, restore_backup], 1):
             erasures.append(client.erase([f"u{index}"], wait="queued"))
             page = client.get_erasure_changes(cursor)
             changes += page.erasures
@@ -51,7 +60,8 @@ async def test_every_state_arrives_across_a_failover_and_a_restart(start_cluster
     async with AsyncClient(description.gateway_urls, description.token) as client:
         history = [erasure async for erasure, _ in client.iterate_erasures(follow=False)]
         assert client.min_version == final_infos[-1].first_clean_version
-    assert (set(history), history[3::4]) == (set(changes), final_infos)
+    assert ([(item.id, item.state) for item in history], history[3::4]) == (expected_changes, final_infos)
+    assert set(final_infos) <= set(changes)
     secrets, url = read_secrets(cluster.data_directory / "secrets.json"), description.gateway_urls[0]
     for query, token, expected_status in [
         ("?cursor=", secrets.erase_token, 200),
