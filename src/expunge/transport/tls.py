@@ -29,21 +29,19 @@ class Identity(NamedTuple):
         return self.valid_until - unix_time < min(MAX_EXPIRY_WARNING_SECONDS, (self.valid_until - self.valid_from) / 4)
 
 
-def load_identity(tls: TlsConfig, alpn_protocol: str | None = None) -> Identity:
+def load_identity(tls: TlsConfig) -> Identity:
     """Raises OSError if the key is not that of the certificate."""
     from cryptography import x509  # The SDK imports this module, and needs no certificate of its own.
 
     context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
     context.load_cert_chain(tls.certificate_file, tls.key_file)
-    if alpn_protocol:
-        context.set_alpn_protocols([alpn_protocol])
     certificate = x509.load_pem_x509_certificate(Path(tls.certificate_file).read_bytes())
     return Identity(context, certificate.not_valid_before_utc.timestamp(), certificate.not_valid_after_utc.timestamp())
 
 
 @functools.cache
-def watch_identity(tls: TlsConfig, alpn_protocol: str | None = None) -> WatchedFiles[Identity]:
-    return WatchedFiles((tls.certificate_file, tls.key_file), functools.partial(load_identity, tls, alpn_protocol))
+def watch_identity(tls: TlsConfig) -> WatchedFiles[Identity]:
+    return WatchedFiles((tls.certificate_file, tls.key_file), functools.partial(load_identity, tls))
 
 
 def find_near_expiry(*configs: TlsConfig | None) -> float | None:
@@ -73,11 +71,11 @@ def watch_authorities(ca_file: str) -> WatchedFiles[Authorities]:
     return WatchedFiles((ca_file,), functools.partial(load_authorities, ca_file))
 
 
-def create_server_context(tls: TlsConfig | None, alpn_protocol: str | None = None) -> ssl.SSLContext | None:
+def create_server_context(tls: TlsConfig | None) -> ssl.SSLContext | None:
     """Return a context whose handshakes use the current content of the files."""
     if tls is None:
         return None
-    identity = watch_identity(tls, alpn_protocol) if alpn_protocol else watch_identity(tls)
+    identity = watch_identity(tls)
 
     def select_context(connection: ssl.SSLObject | ssl.SSLSocket, *_: object) -> None:
         connection.context = identity.get_value().context

@@ -9,7 +9,7 @@ the start of a read is parsed at once. The rest waits in a round-robin queue, an
 
 import asyncio
 from collections.abc import Callable
-from typing import NamedTuple, Protocol, cast
+from typing import NamedTuple, cast
 
 import httptools
 
@@ -55,14 +55,6 @@ class HttpLimits(NamedTuple):
     linger_timeout_seconds: float = 5
 
 
-class Connection(Protocol):
-    """An HTTP/1.1 connection, or one of gRPC."""
-
-    def enforce_timeouts(self, elapsed_seconds: float) -> None: ...
-    def is_idle(self) -> bool: ...
-    def close(self) -> None: ...
-
-
 class HttpServer:
     """The state that the connections of one process share."""
 
@@ -70,7 +62,7 @@ class HttpServer:
         self.route_request = route_request
         self.limits = limits
         self.metrics = metrics
-        self.connections: set[Connection] = set()
+        self.connections: set[HttpConnection] = set()
         self.buffered_bytes = 0
         self.is_draining = False
         self.steps = StepQueue()

@@ -58,14 +58,14 @@ def _encode_raw_contents(tensor: Any) -> bytes:
     return b"".join(len(text).to_bytes(4, "little") + text for text in texts)
 
 
-def read_min_version(request: Any, metadata_version: int | None) -> int | None:
+def read_min_version(request: Any, metadata_value: str | None) -> int | None:
     """Return the higher of the version tokens in the parameters and in the metadata."""
-    min_version = metadata_version
+    versions = [] if metadata_value is None else [parse_version(metadata_value, "expunge-min-version")]
     for parameter in request.parameters:
         if parameter.key == "min_version":
             field = parameter.value.WhichOneof("choice")
-            min_version = max(parse_version(field and getattr(parameter.value, field), "min_version"), min_version or 0)
-    return min_version
+            versions.append(parse_version(field and getattr(parameter.value, field), "min_version"))
+    return max(versions, default=None)
 
 
 @lru_cache(maxsize=16)

@@ -1,33 +1,220 @@
-"""A predictor's gRPC port. Only a predictor with `[serving] grpc` imports this module."""
+"""The Open Inference Protocol over gRPC. Its predictions join those over HTTP in the batcher.
 
+Only a predictor with `[serving] grpc` imports this module.
+"""
+
+import asyncio
+import errno
+from collections.abc import Awaitable, Callable
 from functools import partial
+from pathlib import Path
+from typing import Any, NamedTuple
 
-from expunge.config import ProcessSettings
-from expunge.services.predictor.connections import HttpServer
-from expunge.services.predictor.grpc_connections import GrpcConnection
-from expunge.services.predictor.grpc_routes import GrpcRoutes
-from expunge.transport.listener import Listener
-from expunge.transport.tls import create_server_context
+import grpc
+from google.protobuf.message import DecodeError
+
+from expunge.config import ProcessSettings, TlsConfig
+from expunge.errors import ExpungeError, InvalidInputError, NotFoundError
+from expunge.services.authorization import Authorizer
+from expunge.services.predictor import grpc_inference
+from expunge.services.predictor.batcher import PredictionBatcher
+from expunge.services.predictor.grpc_messages import MESSAGE_CLASSES, PACKAGE_NAME
+from expunge.services.predictor.metrics import PredictorMetrics
+from expunge.services.predictor.model_status import (
+    PredictorStatus,
+    describe_served_model,
+    is_model_ready,
+    list_model_states,
+)
+from expunge.services.predictor.open_inference import describe_server
+from expunge.transport.listener import HANDSHAKE_TIMEOUT_SECONDS, format_address
+from expunge.transport.tls import load_identity
+from expunge.transport.watched_files import WatchedFiles
+
+SERVICE_PATH = f"/{PACKAGE_NAME}.GRPCInferenceService/"
+# A message is parsed on the event loop, where other predictions wait for it.
+MAX_MESSAGE_BYTES = 16 * 1024**2
+MAX_STREAMS_PER_CONNECTION = 1024
+MIN_PING_INTERVAL_MILLISECONDS = 5000
+_PUBLIC_METHODS = ("ServerLive", "ServerReady")
+# By HTTP status.
+_STATUS_CODES = {
+    400: grpc.StatusCode.INVALID_ARGUMENT,
+    401: grpc.StatusCode.UNAUTHENTICATED,
+    403: grpc.StatusCode.PERMISSION_DENIED,
+    404: grpc.StatusCode.NOT_FOUND,
+    409: grpc.StatusCode.FAILED_PRECONDITION,
+    429: grpc.StatusCode.RESOURCE_EXHAUSTED,
+    503: grpc.StatusCode.UNAVAILABLE,
+}
+# The status's message travels in a header, whose size clients limit. It may list the outputs of 64 labels.
+_MAX_DETAILS_LENGTH = 500
 
 
-class GrpcServer:
-    """Listens from its construction until `close`. Its connections are among those of `http`."""
+class _Request(NamedTuple):
+    message: Any
+    metadata: dict[str, Any]
+    size: int
 
-    def __init__(self, settings: ProcessSettings, http: HttpServer, routes: GrpcRoutes) -> None:
-        self.routes = routes
-        self._http = http
-        self._listener = Listener(
-            partial(GrpcConnection, http, routes.route_call),
-            settings.get_listen_host(),
-            settings.node.get_port("grpc"),
-            create_server_context(settings.config.cluster.tls, alpn_protocol="h2"),
-            settings.config.serving.processes_per_node > 1,
-            http.count_free_slots,
-        )
 
-    def close(self) -> None:
-        """Stop listening, and tell the clients to send their further calls elsewhere."""
-        self._listener.close()
-        for connection in self._http.connections:
-            if isinstance(connection, GrpcConnection):
-                connection.begin_drain()
+# Returns the encoded response.
+_Method = Callable[[_Request], Awaitable[bytes]]
+
+
+class _Call:
+    """The `Responder` of one call. gRPC cancels the future if the client does, or if its deadline passes."""
+
+    def __init__(self) -> None:
+        self.response: asyncio.Future[bytes | ExpungeError] = asyncio.get_running_loop().create_future()
+
+    def send_response(self, index: int, response: bytes | ExpungeError) -> None:
+        if not self.response.done():
+            self.response.set_result(response)
+
+    def send_error(self, index: int, error: ExpungeError) -> None:
+        self.send_response(index, error)
+
+    def is_closing(self) -> bool:
+        return self.response.done()
+
+
+def _encode_message(class_name: str, **fields: Any) -> bytes:
+    return bytes(MESSAGE_CLASSES[class_name](**fields).SerializeToString())
+
+
+class InferenceService(grpc.GenericRpcHandler):  # type: ignore[misc]
+    def __init__(
+        self,
+        authorizer: Authorizer,
+        batcher: PredictionBatcher,
+        status: PredictorStatus,
+        metrics: PredictorMetrics,
+        feature_count: int,
+    ) -> None:
+        self._authorizer = authorizer
+        self._batcher = batcher
+        self._status = status
+        self._metrics = metrics
+        self._feature_count = feature_count
+        methods: dict[str, tuple[str, _Method]] = {
+            "ServerLive": ("Empty", self._report_liveness),
+            "ServerReady": ("Empty", self._report_readiness),
+            "ServerMetadata": ("Empty", self._report_server_metadata),
+            "ModelReady": ("ModelName", self._report_model_readiness),
+            "ModelMetadata": ("ModelName", self._report_model_metadata),
+            "RepositoryIndex": ("RepositoryIndexRequest", self._report_model_index),
+            "ModelInfer": ("InferRequest", self._infer),
+        }
+        self._methods = {SERVICE_PATH + name: method for name, method in methods.items()}
+
+    def service(self, call_details: grpc.HandlerCallDetails) -> grpc.RpcMethodHandler | None:
+        """Authorize a call from its metadata alone. The handler of a stream does not read its message."""
+        if (method := self._methods.get(call_details.method)) is None:
+            return None
+        metadata = dict(call_details.invocation_metadata)
+        try:
+            if call_details.method.removeprefix(SERVICE_PATH) not in _PUBLIC_METHODS:
+                self._authorizer.check_scope(metadata.get("authorization", "").encode(errors="replace"), "predict")
+        except ExpungeError as error:
+            return grpc.stream_unary_rpc_method_handler(partial(self._refuse_call, error))
+        return grpc.unary_unary_rpc_method_handler(partial(self._handle_call, *method, metadata))
+
+    async def _refuse_call(self, error: ExpungeError, _: object, context: grpc.aio.ServicerContext) -> bytes:
+        self._metrics.count_responses(error.http_status)
+        context.set_code(_STATUS_CODES.get(error.http_status, grpc.StatusCode.INTERNAL))
+        context.set_details(str(error)[:_MAX_DETAILS_LENGTH])
+        context.set_trailing_metadata((("expunge-code", error.code),))
+        return b""
+
+    async def _handle_call(
+        self, class_name: str, method: _Method, metadata: dict[str, Any], data: bytes, context: grpc.aio.ServicerContext
+    ) -> bytes:
+        try:
+            return await method(_Request(MESSAGE_CLASSES[class_name].FromString(data), metadata, len(data)))
+        except DecodeError:
+            return await self._refuse_call(InvalidInputError("the request is no valid message"), None, context)
+        except ExpungeError as error:
+            return await self._refuse_call(error, None, context)
+
+    async def _infer(self, request: _Request) -> bytes:
+        message = request.message
+        ensemble_name, version = grpc_inference.parse_model_name(message.model_name, message.model_version)
+        min_version = grpc_inference.read_min_version(message, request.metadata.get("expunge-min-version"))
+        inputs = grpc_inference.read_inputs(message, self._feature_count, self._batcher.get_extra_feature_count())
+        call, encoder = _Call(), partial(grpc_inference.encode_inference, message, ensemble_name, version)
+        self._batcher.submit_request(call, 0, inputs, request.size, min_version, encoder, ensemble_name)
+        if isinstance(response := await call.response, ExpungeError):
+            raise response.with_traceback(None)  # Many calls share one instance.
+        return response
+
+    async def _report_liveness(self, request: _Request) -> bytes:
+        return _encode_message("Status", is_true=True)
+
+    async def _report_readiness(self, request: _Request) -> bytes:
+        return _encode_message("Status", is_true=is_model_ready(self._status, None))
+
+    async def _report_server_metadata(self, request: _Request) -> bytes:
+        return _encode_message("ServerMetadata", **describe_server())
+
+    async def _report_model_readiness(self, request: _Request) -> bytes:
+        model = grpc_inference.parse_model_name(request.message.name, request.message.version)
+        try:
+            return _encode_message("Status", is_true=is_model_ready(self._status, *model))
+        except NotFoundError:  # As Triton does. Its client would raise an exception for the error.
+            return _encode_message("Status", is_true=False)
+
+    async def _report_model_metadata(self, request: _Request) -> bytes:
+        model = grpc_inference.parse_model_name(request.message.name, request.message.version)
+        return _encode_message("ModelMetadata", **describe_served_model(self._status, *model))
+
+    async def _report_model_index(self, request: _Request) -> bytes:
+        models = [
+            model for model in list_model_states(self._status) if model["state"] == "READY" or not request.message.ready
+        ]
+        return _encode_message("RepositoryIndex", models=models)
+
+
+def _create_credentials(tls: TlsConfig) -> grpc.ServerCredentials:
+    """Each handshake uses the current content of the files."""
+
+    def load_key_pair() -> tuple[bytes, bytes]:
+        key_pair = Path(tls.key_file).read_bytes(), Path(tls.certificate_file).read_bytes()
+        load_identity(tls)  # It raises between the replacements of the two files.
+        return key_pair
+
+    files = WatchedFiles((tls.certificate_file, tls.key_file), load_key_pair)
+    used_key_pair = files.get_value()
+
+    def fetch_changed_configuration() -> grpc.ServerCertificateConfiguration | None:
+        nonlocal used_key_pair
+        if (key_pair := files.get_value()) is used_key_pair:
+            return None
+        used_key_pair = key_pair
+        return grpc.ssl_server_certificate_configuration([key_pair])
+
+    configuration = grpc.ssl_server_certificate_configuration([used_key_pair])
+    return grpc.dynamic_ssl_server_credentials(configuration, fetch_changed_configuration)
+
+
+async def start_grpc_server(
+    settings: ProcessSettings, service: InferenceService, max_connection_count: int
+) -> grpc.aio.Server:
+    serving, tls, host = settings.config.serving, settings.config.cluster.tls, settings.get_listen_host()
+    options = {
+        "grpc.so_reuseport": int(serving.processes_per_node > 1),
+        "grpc.max_receive_message_length": MAX_MESSAGE_BYTES,
+        "grpc.max_concurrent_streams": MAX_STREAMS_PER_CONNECTION,
+        "grpc.max_allowed_incoming_connections": max_connection_count,
+        "grpc.max_connection_idle_ms": round(1000 * serving.idle_timeout_seconds),
+        "grpc.server_handshake_timeout_ms": 1000 * HANDSHAKE_TIMEOUT_SECONDS,
+        "grpc.keepalive_permit_without_calls": 1,
+        "grpc.http2.min_ping_interval_without_data_ms": MIN_PING_INTERVAL_MILLISECONDS,
+    }
+    server = grpc.aio.server(handlers=[service], options=list(options.items()))
+    address = format_address(host, settings.node.get_port("grpc"))
+    try:
+        server.add_secure_port(address, _create_credentials(tls)) if tls else server.add_insecure_port(address)
+    except RuntimeError:
+        raise OSError(errno.EADDRINUSE, f"the gRPC server cannot listen on {address}") from None
+    await server.start()
+    return server

@@ -3,12 +3,13 @@
 import asyncio
 import contextlib
 import gc
+import math
 import resource
 import secrets
 import threading
 from collections.abc import Callable, Sequence
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import Any
 
 from expunge.catalog import MAX_ENSEMBLE_COUNT, MAX_SHARD_COUNT, Catalog, is_plug_in
 from expunge.config import NodeConfig, ProcessSettings, TrainingSpecification
@@ -45,11 +46,10 @@ from expunge.transport.rpc import RpcPool
 from expunge.transport.secrets_file import create_internal_pool, watch_secrets
 from expunge.transport.tls import create_server_context
 
-if TYPE_CHECKING:
-    from expunge.services.predictor.grpc_server import GrpcServer
-
 MAX_CONNECTION_COUNT = 16384
 MIN_CONNECTION_COUNT = 128
+# The share of the connections that gRPC gets, if it is on. Each of its connections carries many requests at once.
+GRPC_CONNECTION_SHARE = 1 / 8
 RESERVED_FILE_COUNT = 256
 MAINTENANCE_INTERVAL_SECONDS = 0.25
 DRAIN_TIMEOUT_SECONDS = 2.0
@@ -91,6 +91,11 @@ def count_sharing_slots(max_connection_count: int) -> int:
     """Return how many models can be shared with the descriptors that the connections leave."""
     soft_limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
     return max(0, soft_limit - max_connection_count - RESERVED_FILE_COUNT) // DESCRIPTORS_PER_SHARED_MODEL
+
+
+def serves_grpc(settings: ProcessSettings) -> bool:
+    """A worker has only one port."""
+    return settings.config.serving.grpc and not settings.node.name.startswith(WORKER_NAME_PREFIX)
 
 
 class Predictor:
@@ -136,8 +141,13 @@ class Predictor:
         )
         self._cached_token_digests = self._authorizer.get_digests()
         routes = Routes(self._authorizer, self._batcher, self, config.ensemble.feature_count)
+        connection_count = http_limits.max_connection_count
+        self._grpc_connection_count = (
+            math.ceil(GRPC_CONNECTION_SHARE * connection_count) if serves_grpc(settings) else 0
+        )
+        http_limits = http_limits._replace(max_connection_count=connection_count - self._grpc_connection_count)
         self._http = HttpServer(routes.route_request, http_limits, self._metrics)
-        self._grpc: GrpcServer | None = None
+        self._grpc_server: Any = None
 
     async def serve(self, stop: asyncio.Event) -> None:
         """Serve until `stop` is set. Then fail readiness, drain the connections, and release the lease."""
@@ -147,9 +157,8 @@ class Predictor:
         is_shared = config.serving.processes_per_node > 1 or node.name.startswith(WORKER_NAME_PREFIX)
         http, port = self._http, node.get_port("predictor")
         host = self._settings.get_listen_host()
-        # A worker has only one port. The supervisor takes the report of the HTTP port for both, so that comes last.
-        if config.serving.grpc and not node.name.startswith(WORKER_NAME_PREFIX):
-            self._grpc = self._start_grpc_server()
+        if serves_grpc(self._settings):  # The supervisor takes the report of the HTTP port for both.
+            await self._start_grpc_server()
         listener = Listener(http.create_connection, host, port, tls_context, is_shared, http.count_free_slots)
         try:
             async with self._tasks:
@@ -167,23 +176,24 @@ class Predictor:
         finally:
             self._stop_calls()
             self._loader.close()
-            self._stop_listening(listener)
+            listener.close()
             for connection in list(self._http.connections):
                 connection.close()
+            await self._stop_grpc_server(0)
             await asyncio.gather(self._rounds.release_lease(), self._poller.release_predictor())
             self._publish_metrics()
 
-    def _start_grpc_server(self) -> "GrpcServer":
-        from expunge.services.predictor.grpc_routes import GrpcRoutes
-        from expunge.services.predictor.grpc_server import GrpcServer
+    async def _start_grpc_server(self) -> None:
+        from expunge.services.predictor.grpc_server import InferenceService, start_grpc_server
 
-        routes = GrpcRoutes(self._authorizer, self._batcher, self, self._settings.config.ensemble.feature_count)
-        return GrpcServer(self._settings, self._http, routes)
+        feature_count = self._settings.config.ensemble.feature_count
+        service = InferenceService(self._authorizer, self._batcher, self, self._metrics, feature_count)
+        self._grpc_server = await start_grpc_server(self._settings, service, self._grpc_connection_count)
 
-    def _stop_listening(self, listener: Listener) -> None:
-        listener.close()
-        if self._grpc is not None:
-            self._grpc.close()
+    async def _stop_grpc_server(self, timeout_seconds: float) -> None:
+        """Tell the clients to go elsewhere, and wait up to `timeout_seconds` for the calls in progress."""
+        if self._grpc_server is not None:
+            await self._grpc_server.stop(timeout_seconds)
 
     def _stop_calls(self) -> None:
         self._rounds.stop_rounds()
@@ -194,8 +204,6 @@ class Predictor:
         if (token_digests := self._authorizer.get_digests()) is not self._cached_token_digests:
             self._cached_token_digests = token_digests
             self._http.head_cache.clear()
-            if self._grpc is not None:
-                self._grpc.routes.head_cache.clear()
 
     def is_serving(self) -> bool:
         has_lease = self._lease.is_held(read_lease_clock())
@@ -247,7 +255,10 @@ class Predictor:
     async def _drain_connections(self, listener: Listener) -> None:
         self._http.begin_drain()
         await asyncio.sleep(self._settings.config.serving.drain_seconds)
-        self._stop_listening(listener)
+        listener.close()
+        await asyncio.gather(self._wait_for_http_responses(), self._stop_grpc_server(DRAIN_TIMEOUT_SECONDS))
+
+    async def _wait_for_http_responses(self) -> None:
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(DRAIN_TIMEOUT_SECONDS):
                 while not all(connection.is_idle() for connection in self._http.connections):
