@@ -53,7 +53,8 @@ async def read_feed(client, erasure_count):
         seen.add((erasure.id, erasure.state))
         item_count += 1
         if len(seen) == 4 * erasure_count:
-            return item_count
+            break
+    return item_count
 
 
 def read_cpu_seconds(cluster):

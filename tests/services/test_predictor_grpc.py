@@ -178,6 +178,14 @@ async def test_method_needs_a_token_that_may_predict(tmp_path, method):
             assert (await get_error(address, encode_request(), headers, method)).code() == expected_code
 
 
+async def test_revoked_token_is_refused_on_an_open_connection(tmp_path):
+    async with start_grpc_predictor(tmp_path) as (running, address), triton.InferenceServerClient(address) as client:
+        await client.infer("expunge", [create_text_input()], headers=HEADERS)
+        running.predictor._authorizer.get_digests = dict
+        with pytest.raises(InferenceServerException, match="UNAUTHENTICATED"):
+            await client.infer("expunge", [create_text_input()], headers=HEADERS)
+
+
 async def test_stopping_predictor_answers_the_calls_in_progress_and_outlives_a_cancelled_one(tmp_path):
     async with start_grpc_predictor(tmp_path) as (running, address):
         data = encode_request(parameters={"min_version": {"int64_param": 2}})
