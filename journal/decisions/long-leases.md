@@ -21,6 +21,10 @@ Three things did not follow by themselves:
 - **The leader requires a version, loaded or not, one lease before a deadline.** With the long lease that would be ten minutes early. It uses the short one; a long lease shrinks with the countdown instead.
 - A predictor renews a long lease as often as a short one, so that nearly all of it is left when the link fails.
 
+**A recovery broke P2, which I had taken for a matter of the manual.** A rollback restores the configuration too, so the cluster came back with neither the setting nor the committed length, and acknowledged an erasure while
+a cut-off worker still answered. An independent test with real processes showed it; the simulation's rollbacks keep the configuration. A recovery now makes the archive's claim the length of every grantor's last lease. The same
+closes the gap for a `lease_seconds` that was raised after a snapshot.
+
 ## The simulation
 
 A new range of seeds gives one predictor a lease of 4 s with a deadline of 10 s, and lets a restarted grantor lose the setting. Of the first 100 seeds, one reported P6: an erasure had waited 6.9 s

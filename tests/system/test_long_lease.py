@@ -1,5 +1,6 @@
 """A worker with `--long-lease` answers while it is cut off, and acknowledgments wait for it."""
 
+import shutil
 import signal
 import time
 
@@ -8,6 +9,7 @@ import pytest
 from expunge.cluster.validation import check_long_lease
 from expunge.config import Config, ServingConfig
 from expunge.errors import InvalidInputError
+from tests.support.disks import replace_directory
 from tests.support.system import create_config, create_records, send_request
 from tests.support.waiting import WAIT_SECONDS, wait_until
 from tests.support.workers import run_worker
@@ -55,6 +57,27 @@ def test_only_a_long_lease_outlasts_a_cut_and_delays_an_acknowledgment(start_clu
         assert time.monotonic() - cut_time > LONG_LEASE_SECONDS - LEASE_SECONDS
         long_worker.signal_group(signal.SIGCONT)
         wait_until(lambda: get_prediction_status(long_url, erasure.first_clean_version) == 200)
+
+
+def test_acknowledgment_after_a_rollback_waits_for_a_lease_that_the_snapshot_does_not_know(start_cluster, tmp_path):
+    archive_table = f'[cluster]\nledger_archive = "{tmp_path / "archive"}"\n[serving]\nlease_seconds = 1\n'
+    cluster = start_cluster(create_config(extra=archive_table), node_count=1)
+    with cluster.create_client() as client:
+        client.erase(["first"], wait="purged")
+    cluster.stop()
+    shutil.copytree(cluster.data_directory, tmp_path / "snapshot")
+    cluster.config_text = create_config(extra=f"{archive_table}long_lease_seconds = 12\n")
+    cluster.start()
+    with cluster.create_client() as client:
+        client.erase(["second"], wait="purged")
+    cluster.stop()
+    stop_time = time.monotonic()
+    replace_directory(cluster.data_directory, tmp_path / "snapshot")
+    cluster.config_text = create_config(extra=archive_table)
+    cluster.start()
+    with cluster.create_client() as client:
+        client.erase(["third"])
+    assert time.monotonic() - stop_time > 12
 
 
 @pytest.mark.parametrize("seconds", [5, 801])

@@ -38,6 +38,7 @@ from expunge.control.state.entities import (
 from expunge.control.state.recovery_report import RECOVERY_KEY
 from expunge.control.state.shard_table import CATALOG_KEY, ShardTable
 from expunge.control.state.write_batch import Changes, WriteBatch
+from expunge.control.versions.acknowledgment import save_recovered_leases
 from expunge.control.versions.tracker import VersionTracker
 from expunge.formats import ShardCopy
 from expunge.recovery.evidence import Evidence
@@ -81,6 +82,7 @@ def create_recovery_commit(evidence: Evidence, plan: RecoveryPlan) -> Changes:
     for disk_id, has_unread_data in sorted(_select_findings(evidence, plan).items()):
         save_finding(write_batch, disk_id, has_unread_data)
     write_batch.save(RECOVERY_KEY, plan.record)
+    save_recovered_leases(write_batch, stored, kept_values, [item.lease_seconds for item in evidence.archives])
     for shard in shards:
         write_batch.save(get_shard_key(shard.record.index), shard.record)
     for record in records:

@@ -63,6 +63,8 @@ class ArchiveContents:
     last_sequence: int = 0
     # The disk list of `control/nodes/membership.py`. Empty for the archive of this cluster's parent.
     disks: Sequence[MemberRecord] = ()
+    # See `Claim.lease_seconds`. 0 for the archive of this cluster's parent.
+    lease_seconds: float = 0
 
 
 @dataclass(frozen=True)

@@ -57,7 +57,10 @@ class LedgerCopies:
         async for items in archive.iterate_items():
             self.add_items(contents, items)
         disks = await archive.read_disk_list() if is_own else []
-        return ArchiveContents(contents, archive.version, archive.change_number, archive.last_sequence, disks)
+        lease_seconds = claim.lease_seconds if is_own and (claim := await archive.read_claim()) else 0
+        return ArchiveContents(
+            contents, archive.version, archive.change_number, archive.last_sequence, disks, lease_seconds
+        )
 
     def add_items(self, contents: LedgerContents, items: Iterable[LedgerItem]) -> None:
         """Decode `items`, which are in key order, into `contents`."""

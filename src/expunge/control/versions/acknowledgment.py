@@ -11,6 +11,8 @@ import math
 from collections.abc import Callable, Iterable, Mapping
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from expunge.config import Quorum, ServingConfig
 from expunge.control.quorum.changes import compute_majority_size, has_majority, is_change_applied, list_member_sets
 from expunge.control.quorum.grantor import compute_retention_seconds
@@ -30,6 +32,27 @@ class GrantorsRecord(Message, frozen=True):
     # By node name, the longest lease that may be unexpired. A restarted grantor waits for it, whatever its own setting.
     # A former member keeps its entry, because its grantor may run on, restart, and join again.
     lease_seconds: dict[str, float]
+    # That of a node without an entry: the longest lease of the history before the last recovery.
+    default_lease_seconds: float = 0
+
+    def get_lease_seconds(self, node_name: str) -> float:
+        return self.lease_seconds.get(node_name, self.default_lease_seconds)
+
+
+def _load_record(stored: Mapping[str, bytes]) -> GrantorsRecord:
+    return next(load_values(stored, GRANTORS_KEY, GrantorsRecord), GrantorsRecord(0, (), (), {}))
+
+
+def save_recovered_leases(
+    write_batch: WriteBatch, stored: Mapping[str, bytes], kept: Mapping[str, bytes], archived_seconds: Iterable[float]
+) -> None:
+    """A predictor may outlive a recovery with a lease that neither the `stored` state nor the configuration shows.
+
+    `kept` is the part of `stored` that the recovery keeps.
+    """
+    old = _load_record(stored)
+    max_seconds = max([old.default_lease_seconds, *old.lease_seconds.values(), *archived_seconds])
+    write_batch.save(GRANTORS_KEY, replace(_load_record(kept), lease_seconds={}, default_lease_seconds=max_seconds))
 
 
 class Requirement(NamedTuple):
@@ -46,9 +69,7 @@ class GrantorTracker:
         """`quorum` is None in a simulation without predictors, in which nothing waits for a grantor."""
         self._write_batch = write_batch
         self._serving = serving
-        self._record = self._committed_record = next(
-            load_values(stored, GRANTORS_KEY, GrantorsRecord), GrantorsRecord(0, (), (), {})
-        )
+        self._record = self._committed_record = _load_record(stored)
         self._has_grantors = quorum is not None
         if quorum is not None:
             self.adopt_quorum(quorum)
@@ -69,15 +90,17 @@ class GrantorTracker:
         if quorum.generation > self._record.generation:
             names = tuple(node.name for node in quorum.members)
             old_names = tuple(sorted(list_member_sets(quorum)[0])) if is_change_applied(quorum) else ()
-            self._save_record(GrantorsRecord(quorum.generation, names, old_names, self._record.lease_seconds))
+            self._save_record(
+                replace(self._record, generation=quorum.generation, member_names=names, old_member_names=old_names)
+            )
 
     def record_lease_seconds(self, request: PollGrantor) -> None:
         """A grantor gives no lease before this is committed. A lower value waits until its old grants have expired."""
         record = self._record
-        old_seconds = record.lease_seconds.get(request.node_name, 0)
+        old_seconds = record.get_lease_seconds(request.node_name)
         if request.lease_seconds > old_seconds or (request.lease_seconds < old_seconds and request.has_recovered):
             leases = record.lease_seconds | {request.node_name: request.lease_seconds}
-            self._save_record(GrantorsRecord(record.generation, record.member_names, record.old_member_names, leases))
+            self._save_record(replace(record, lease_seconds=leases))
 
     def _save_record(self, record: GrantorsRecord) -> None:
         self._record = record
@@ -142,7 +165,7 @@ class GrantorTracker:
 
     def _get_retention_seconds(self) -> float:
         record = self._committed_record
-        leases = (record.lease_seconds.get(name, 0) for name in (*record.member_names, *record.old_member_names))
+        leases = (record.get_lease_seconds(name) for name in (*record.member_names, *record.old_member_names))
         return compute_retention_seconds(max([self._serving.get_max_lease_seconds(), *leases]))
 
     # Updates
@@ -185,7 +208,7 @@ class GrantorTracker:
             self._committed_version,
             self.min_version,
             countdown_seconds=self._find_countdown_end() - arrival_time,
-            max_lease_seconds=record.lease_seconds.get(request.node_name, 0),
+            max_lease_seconds=record.get_lease_seconds(request.node_name),
             long_lease_seconds=self._serving.long_lease_seconds if has_archived_claim else 0,
         )
 
