@@ -37,6 +37,22 @@ needs a healthy majority without itself. A member whose tokens are two steps old
 The health cannot say so: a kubelet updates a mounted Secret up to a minute late, and until the first node has it, all nodes agree. `expunge wait-secrets` therefore compares each node's
 fingerprint with the operator's file. A gateway asks the supervisors on request, so the leader's heartbeats carry only the error of an invalid file.
 
+## Measured
+
+One run on a loaded machine, with `expunge up --metadata etcd`. Three threads sent predictions, erasures and records by plain HTTP, without any retry, while `internal_token` was rotated. Every one of about 4,000 requests got 200.
+
+| Nodes | Change | Until `wait-secrets` returned | Slowest prediction | Slowest erasure or ingest |
+|---|---|---|---|---|
+| 3 | Each of the three steps | 10.2 to 11.4 s | 0.20 s | 1.2 s |
+| 3 | All three steps in one write, against the manual | 5.3 s | 0.32 s | 2.2 s |
+| 1 | Each of the three steps | 4.8 to 5.5 s | 0.02 s | 2.2 s |
+| 1 | All three steps in one write | 6.1 s | 1.05 s | 3.0 s |
+
+With objects and archive on Garage, a new key went into `credentials_file` under traffic, and the old one was deleted 3 s later: no request failed, and no log has a refusal. Four `rotate_secrets` faults of the harness, on five
+nodes with a worker, kept every promise.
+
+Two digests first covered whole structs, the relay salt and the fingerprint. A release that adds a field changes such a digest, so a worker exited during a rolling upgrade. Neither depends on added fields now.
+
 ## Limits
 
 - The authority of workers' predictors derives from `tombstone_key`, has no file, and cannot be rotated.
