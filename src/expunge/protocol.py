@@ -270,6 +270,8 @@ class VersionUpdate(Message, frozen=True):
     # These replace `pages` if `known_version` is recent. See `control/state/deltas.py`.
     page_deltas: dict[int, PageDelta] = field(default_factory=dict)
     active_version: int = 0
+    # `announced_voters` omits these shards, whose models are those of the announcement `known_prefetch_number`.
+    repeated_indexes: tuple[int, ...] = ()
 
 
 # Grantors
