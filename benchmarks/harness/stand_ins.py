@@ -162,7 +162,7 @@ def _has_dropped_voter(page_deltas: bytes) -> bool:
 def skip_large_fields() -> None:
     """Leave the large fields of replies undecoded, so that a few processes can play thousands."""
     skipped_names = {
-        protocol.VersionUpdate: {"pages", "announced_voters", "page_deltas"},
+        protocol.VersionUpdate: {"pages", "announced_voters", "page_deltas", "repeated_indexes"},
         protocol.IngestAttempt: {"nodes"},
         protocol.SweepView: {"open_attempt_ids", "shards", "batches", "delta", "nodes"},
     }

@@ -291,6 +291,7 @@ class Predictor:
         self._start_version_loads()
         if update.prefetch_number != self._known_prefetch_number:
             self._known_prefetch_number, changes = update.prefetch_number, update.announced_voters
+            changes = {index: self._announced_changes[index] for index in update.repeated_indexes} | changes
             new_changes = dict(changes.items() - self._announced_changes.items())
             has_earlier_changes = self._is_prefetching or len(new_changes) < len(changes)
             if has_earlier_changes and not self._is_prefetching_fence and 0 < len(new_changes) <= 4:

@@ -7,6 +7,7 @@ import time
 import weakref
 from pathlib import Path
 from typing import Any
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -17,10 +18,11 @@ from expunge.control.quorum.lease import RELEASED_VERSION
 from expunge.formats import VoterPage
 from expunge.models.base import unpack_texts
 from expunge.models.voter_ensemble import VoterEnsemble
-from expunge.protocol import PollVersion, ReleasePredictor
+from expunge.protocol import PollVersion, ReleasePredictor, VersionUpdate
 from expunge.services.clock import LEASE_CLOCK, read_lease_clock
 from expunge.services.predictor import batcher, scoring
 from expunge.services.predictor.batcher import WaitLimits
+from expunge.services.predictor.versions import VersionLoader
 from expunge.services.predictor.weight_sharing import open_shared_file
 from expunge.storage.objects.interface import compute_digest
 from tests.support.fake_serving import (
@@ -266,6 +268,14 @@ async def test_prefetched_model_is_reported_and_mapped_once(tmp_path: Path) -> N
         version = plane.commit_version({0: model})
         await wait_until_async(lambda: plane.confirmed_version == version)
         assert plane.mapped_keys.count(model.key) == 1
+
+
+def test_announcement_is_completed_with_the_repeated_models_of_the_last_one() -> None:
+    loader, ensemble_loader = VersionLoader(create_config(), Mock(), Mock()), Mock()
+    loader._loaders[0] = ensemble_loader
+    for number, voters, repeated_indexes in [(1, {0: "a", 1: "b"}, ()), (2, {2: "c"}, (1,)), (3, {0: None}, (1, 2))]:
+        loader.prefetch_models(VersionUpdate(Mock(), {}, number, [], voters, repeated_indexes=repeated_indexes))
+    assert ensemble_loader.prefetch_models.call_args.args[0].announced_voters == {0: None, 1: "b", 2: "c"}
 
 
 async def test_prefetch_is_reported_while_a_later_one_is_loading(tmp_path: Path) -> None:

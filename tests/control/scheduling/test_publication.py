@@ -138,6 +138,16 @@ def test_next_group_is_announced_only_after_the_previous_one_is_committed():
     assert list(predictor.receive_update().announced_voters) == [2]
 
 
+def test_announcement_does_not_repeat_the_models_that_a_predictor_has_received():
+    driver, predictor, _ = start_wave(6)
+    announce_group(driver, 1)
+    predictor.receive_update()
+    driver.erase(15)
+    finish_job(driver, 15)
+    update = predictor.receive_update()
+    assert (list(update.announced_voters), update.repeated_indexes) == ([15], (1,))
+
+
 def test_last_group_of_a_wave_does_not_wait_for_the_job_of_a_later_individual_erasure():
     driver, predictor, erasure_id = start_wave(2)
     driver.erase(15)

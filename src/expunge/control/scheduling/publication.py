@@ -101,12 +101,14 @@ class ModelPublisher:
 
     def create_announcement(self) -> Announcement:
         """Return the changes that all announced models and fences would make now. None is a shard without a vote."""
-        voters = {
-            shard.record.index: Voter(model.reference, model.checksum) if (model := attempt.result.model) else None
-            for attempt, shard in self._attempts.announced.items()
-            if attempt.result and self._transitions.is_publishable(shard, attempt.job.snapshot.erasure_sequence)
-        }
-        return Announcement(self.prefetch_number, voters | dict.fromkeys(self._expected_fence_indexes))
+        voters: dict[int, Voter | None] = dict.fromkeys(self._expected_fence_indexes)
+        first_numbers = {}
+        for attempt, shard in self._attempts.announced.items():
+            is_publishable = self._transitions.is_publishable(shard, attempt.job.snapshot.erasure_sequence)
+            if attempt.result and is_publishable and (index := shard.record.index) not in voters:
+                voters[index] = Voter(model.reference, model.checksum) if (model := attempt.result.model) else None
+                first_numbers[index] = attempt.prefetch_number
+        return Announcement(self.prefetch_number, voters, first_numbers)
 
     def advance_models(self, now: float, unix_time: float) -> None:
         if not self._attempts.count_results():

@@ -43,6 +43,16 @@ class Announcement(NamedTuple):
 
     prefetch_number: int
     voters: dict[int, Voter | None]
+    # By shard index, the number of the first announcement that had the model. An expected fence has none.
+    first_numbers: dict[int, int]
+
+    def split_voters(self, known_number: int) -> tuple[dict[int, Voter | None], tuple[int, ...]]:
+        """Return the voters that the announcement `known_number` lacked, and the shard indexes of the others."""
+        voters = self.voters.copy()
+        repeated_indexes = tuple(index for index, number in self.first_numbers.items() if number <= known_number)
+        for index in repeated_indexes:
+            del voters[index]
+        return voters, repeated_indexes
 
 
 _NO_SNAPSHOT = VersionSnapshot(VersionHeader(NO_VERSION, []), {})
@@ -54,7 +64,7 @@ class VersionActivator:
         self._expected_predictor_count = expected_predictor_count
         self.expect_predictors(now)
         self._committed = self._active = self._offer = _NO_SNAPSHOT
-        self.announcement = Announcement(0, {})
+        self.announcement = Announcement(0, {}, {})
         # The offers that are not yet active, oldest first.
         self._open_offers: list[VersionSnapshot] = []
         self._offer_seconds = MIN_OFFER_SECONDS
@@ -182,7 +192,7 @@ class VersionActivator:
         self._predictors.record_reply(request, now)
         if (state := self.get_reply_state()) != self._reply_state:
             self._reply_state, self._replies = state, {}
-        key = (version, known_version, is_skipped, is_announced, prefetch_number, bool(nodes))
+        key = (version, known_version, is_skipped, is_announced, request.known_prefetch_number, bool(nodes))
         if (update := self._replies.get(key)) is None or (nodes and update.nodes is not nodes):
             deltas = self._page_log.find_delta(known_version, version) if known_version <= version else None
             page_versions = snapshot.header.page_versions
@@ -190,7 +200,11 @@ class VersionActivator:
             pages = {index: snapshot.pages[index] for index in changed_indexes} if deltas is None else {}
             # The checksums are those of the stored pages.
             header = replace(snapshot.header, page_checksums={})
-            voters = self.announcement.voters if is_announced else {}
-            update = VersionUpdate(header, pages, prefetch_number, nodes, voters, deltas or {}, active_version)
+            voters, repeated = (
+                self.announcement.split_voters(request.known_prefetch_number) if is_announced else ({}, ())
+            )
+            update = VersionUpdate(
+                header, pages, prefetch_number, nodes, voters, deltas or {}, active_version, repeated
+            )
             self._replies[key] = update
         return update

@@ -12,11 +12,12 @@ from collections.abc import Callable, Mapping
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from expunge.catalog import Catalog, create_default_catalog
 from expunge.config import Config
 from expunge.control.quorum.lease import MAX_INACTIVE_VERSION_COUNT, NO_VERSION, Lease
-from expunge.formats import VersionHeader, VoterPage
+from expunge.formats import VersionHeader, Voter, VoterPage
 from expunge.models.ensemble import ServedEnsemble
 from expunge.protocol import VersionUpdate
 from expunge.services.predictor.committed_versions import CommittedVersion
@@ -49,6 +50,8 @@ class VersionLoader:
         self._lease = lease
         self._resources = resources
         self._latest = CommittedVersion(NO_VERSION)
+        # Those of `known_prefetch_number`.
+        self._announced_voters: dict[int, Voter | None] = {}
         self._pinned_versions: list[int] = []
         # The pins of lower versions are revoked.
         self._min_pinned_version = NO_VERSION
@@ -159,7 +162,10 @@ class VersionLoader:
     def prefetch_models(self, update: VersionUpdate) -> None:
         """Start to load the models that the leader is about to commit."""
         if update.prefetch_number != self.known_prefetch_number:
-            self.known_prefetch_number = update.prefetch_number
+            self.known_prefetch_number, known_voters = update.prefetch_number, self._announced_voters
+            repeated_voters = {index: known_voters[index] for index in update.repeated_indexes if index in known_voters}
+            self._announced_voters = repeated_voters | update.announced_voters
+            update = replace(update, announced_voters=self._announced_voters)
             for loader in self._loaders.values():
                 loader.prefetch_models(update)
 
