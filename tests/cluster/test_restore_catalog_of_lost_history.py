@@ -27,7 +27,7 @@ def test_restore_keeps_the_promotion_of_the_running_cluster(start_cluster, garag
         shutil.rmtree(cluster.data_directory / name)
     shutil.rmtree(archive_directory)
     archive_directory.mkdir()
-    cluster.start()
+    cluster.start("--skip-archive-check")
     with cluster.create_client() as client:
         client.ingest([create_canary("new")])
         replace_ensemble(client, "default", "current")

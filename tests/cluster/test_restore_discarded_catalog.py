@@ -52,7 +52,7 @@ def test_discard_unread_ignores_every_catalog_of_the_lost_history_in_the_bucket(
     for name in ("node-0", "metadata"):
         shutil.rmtree(cluster.data_directory / name)
     delete_archive(cluster)
-    cluster.start()
+    cluster.start("--skip-archive-check")
     wait_until(lambda: "unread_data" in list_problem_codes(cluster))
     with cluster.create_client() as client:
         client.ingest([new_record])

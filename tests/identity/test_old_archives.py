@@ -3,6 +3,7 @@
 import shutil
 
 import pytest
+from msgspec.structs import replace
 
 from expunge.errors import ClusterReplacedError, IdentityConflictError, InvalidInputError, UnavailableError
 from expunge.storage.archive.location import create_claim
@@ -87,7 +88,8 @@ async def test_source_that_names_no_archive_gets_no_erasure_without_a_choice(cre
     with pytest.raises(InvalidInputError, match="migrated_archive_id"):
         await Disks(create_settings("xyz", cluster_id="test")).restore_backup(backup, "copy")
     for archive_id, expected_labels in (("other", {"other"}), ("none", set())):
-        copy = Disks(create_settings("xyz", cluster_id="test", **choose_archive(archive_id)))
+        settings = create_settings("xyz", cluster_id="test", **choose_archive(archive_id))
+        copy = Disks(replace(settings, skips_archive_check=archive_id == "none"))
         assert await copy.restore_backup(backup, "copy") == expected_labels
     assert await Disks(create_settings("abc", **choose_archive("none"))).start_cluster() == set()
 
