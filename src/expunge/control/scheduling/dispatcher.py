@@ -10,6 +10,7 @@ import itertools
 import math
 from collections.abc import Callable, Mapping
 
+import numpy as np
 from msgspec.structs import replace
 
 from expunge.catalog import get_ensemble_id
@@ -187,9 +188,11 @@ class Dispatcher:
         job_rate = scheduler.compute_ingest_job_rate(promoted, len(self._trainers.trainers))
         conditions.promoted_schedule = scheduler.create_ingest_schedule(len(promoted), job_rate)
         conditions.ingest_delay_factor = max(1, job_rate / scheduler.MAX_INGEST_JOBS_PER_SECOND)
-        # From a quarter of MAX_UNCOMPACTED_BATCHES on, each shard would get a rewrite job as well.
-        has_many_batches = scheduler.SLACK_FACTOR * conditions.batch_count >= MAX_UNCOMPACTED_BATCHES // 4
-        self._ingest_jobs_per_second = job_rate / (1 if has_many_batches else conditions.ingest_delay_factor)
+        # From a quarter of MAX_UNCOMPACTED_BATCHES on, each shard would get a rewrite job as well. The limit is lifted
+        # gradually before that, because a step would start the waiting jobs in bursts.
+        max_count, min_rate = MAX_UNCOMPACTED_BATCHES // 4, job_rate / conditions.ingest_delay_factor
+        counts = (max_count / scheduler.SLACK_FACTOR**2, max_count)
+        self._ingest_jobs_per_second = float(np.interp(conditions.batch_count, counts, (min_rate, job_rate)))
         conditions.node_count = self._trainers.count_nodes()
         conditions.version_interval_seconds = max(
             scheduler.MIN_VERSION_INTERVAL_SECONDS,
