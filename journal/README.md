@@ -35,6 +35,7 @@ before the split into subpackages.
 - [Tombstones in mapped runs, and a ledger that is ten years old](decisions/tombstone-runs.md)
 - [A job reads only its shard's tombstones](decisions/shard-tombstones.md)
 - [An import that is bounded in space, and reads few ranges](decisions/bounded-import.md)
+- [The store on an ordinary day](decisions/store-on-an-ordinary-day.md)
 - [What `plan` predicts for a fast model](decisions/plan-calibration.md)
 - [Tombstones that are verified when they are used](decisions/verified-tombstones.md)
 - [Backup and restore](decisions/backup-and-restore.md)

@@ -25,6 +25,15 @@ At 4,096 shards that is 16 times fewer ranges, and each trainer's indexes fall f
 The client holds 8 requests' worth of records at 4,096 shards, or 512 MB, and 128 MB at 1,024. Sending each range when it is full would send 16 requests at once and then none, and the leader would take each pause for the end
 of the import. So the fullest range is sent whenever the buffer is at its limit, which staggers them. A client that calls `ingest_arrow` itself still makes batches of all shards.
 
+`experiments/import_cost.py` imports 2.4 million records into 4,096 shards on six nodes, in about 28 batches. Alternately, three runs each, in CPU-seconds:
+
+| | All shards in a batch | 256 shards |
+|---|---|---|
+| Trainers | 56, 55, 56 | 39, 29, 36 |
+| Gateways | 9.8, 9.8, 9.3 | 8.1, 5.9, 7.9 |
+
+That is 0.2 ms for each of the 100,000 ranges saved, or 2,800 CPU-seconds at `large`. Batches this small have partial copies, so the experiment has few remote reads, and does not show the stores' gain.
+
 ## Space
 
 | Option | Verdict |
