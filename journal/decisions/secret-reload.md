@@ -15,7 +15,8 @@ call `create_internal_pool` or `create_internal_server`, and a test refuses any 
   valid secrets to each process that it starts.
 - The predictor's cache of request heads skips authorization. It is cleared within 0.25 s of a change.
 - A worker's relay token came from the enrollment, so following a rotation would have needed a new enrollment, which a replaced cluster would also grant. The enrollment now carries a salt
-  that names the cluster, and the worker derives the relay token from its own current token. One process of a worker copies a node's authorities through the relay.
+  that names the cluster, and the worker derives the relay token from its own current token. The first version of this lost a [deliberate rule](../bugs/workers-retired-token-accepted.md), that retiring `worker_token` also ends a worker that
+  joined as an admin; its test caught that, and an admin's salt now derives from `worker_token`. One process of a worker copies a node's authorities through the relay.
 - obstore has a callback for credentials, but none for authorities, and it would run Python on its own threads. A new client for each content covers both.
 
 ## Managed etcd

@@ -11,10 +11,11 @@ from expunge.api import PredictorList
 from expunge.catalog import check_cluster_version
 from expunge.config import ClusterConfig
 from expunge.data.tombstones.keys import derive_key, derive_training_keys
-from expunge.errors import InvalidInputError, OutdatedReleaseError, UnavailableError
+from expunge.errors import ForbiddenError, InvalidInputError, OutdatedReleaseError, UnavailableError
 from expunge.format_versions import PROTOCOL_VERSION
+from expunge.services.authorization import Caller
 from expunge.services.gateway.context import GatewayContext
-from expunge.services.gateway.http import Endpoint, create_json_response, decode_body, read_body
+from expunge.services.gateway.http import Endpoint, create_json_response, decode_body, get_caller, read_body
 from expunge.services.identity import create_identity
 from expunge.services.openapi import Contract
 from expunge.services.worker.protocol import (
@@ -23,8 +24,10 @@ from expunge.services.worker.protocol import (
     EnrollmentRequest,
     check_worker_protocol,
     compute_relay_salt,
+    list_relay_salts,
 )
 from expunge.transport.certificates import CertificateAuthority
+from expunge.transport.secrets_file import get_secrets
 from expunge.transport.tls import watch_authorities
 
 MAX_BODY_BYTES = 4096
@@ -72,7 +75,7 @@ class WorkerRoutes:
             config=replace(settings.config, cluster=cluster),
             model_version=settings.model_version,
             ensembles=self._context.catalog.ensembles,
-            relay_salt=compute_relay_salt(create_identity(settings), settings.cluster_id),
+            relay_salt=self._select_relay_salt(get_caller(request)),
             training_keys=derive_training_keys(self._context.tombstone_key) if body.has_trainers else {},
         )
         if tls := settings.config.cluster.tls:
@@ -81,3 +84,9 @@ class WorkerRoutes:
                 _, certificate, key = self._authority.issue_credentials("worker", [body.predictor_host])
                 enrollment = replace(enrollment, predictor_certificate=certificate.decode(), predictor_key=key.decode())
         return create_json_response(enrollment)
+
+    def _select_relay_salt(self, caller: Caller) -> str:
+        cluster_salt = compute_relay_salt(create_identity(self._settings), self._settings.cluster_id)
+        if not (salts := list_relay_salts(cluster_salt, get_secrets(self._settings), caller)):
+            raise ForbiddenError("the cluster has no worker_token; create one with `expunge rotate-secrets`")
+        return salts[0]

@@ -8,13 +8,13 @@ import msgspec
 from msgspec import Meta, Struct
 
 from expunge.catalog import EnsembleDefinition
-from expunge.config import Config
+from expunge.config import Config, Secrets
 from expunge.control.quorum.grantor import LeaseReply, RenewLease
 from expunge.errors import InvalidInputError
 from expunge.format_versions import MAX_CLUSTER_VERSION
 from expunge.formats import ByteRange, ClusterIdentity, ObjectReference
 from expunge.protocol import Request
-from expunge.services.authorization import TokenDigests
+from expunge.services.authorization import Caller, TokenDigests
 from expunge.transport.rpc import BulkRequest
 
 ENROLLMENT_PATH = "/v1/worker-enrollments"
@@ -65,6 +65,21 @@ def compute_relay_salt(identity: ClusterIdentity, cluster_id: str) -> str:
     """A worker outlives restarts of its cluster. If that returns with another id, model or key, its salt differs."""
     values = [identity.specification, identity.model_version, identity.key_fingerprint, cluster_id]
     return hashlib.sha256(msgspec.json.encode(values, order="sorted")).hexdigest()
+
+
+def list_relay_salts(cluster_salt: str, secrets: Secrets, caller: Caller) -> list[str]:
+    """Return the salts that the relays accept with the token of `caller`, the one for a new worker first.
+
+    An admin token serves only together with `worker_token`, so that retiring that also ends such workers.
+    """
+    if "worker" in caller.scopes:
+        return [cluster_salt]
+    worker_tokens = secrets.list_accepted_values("worker_token") if caller.has_scope("worker") else []
+    # The message differs from that of a relay token, or the worker would get the one of `worker_token`.
+    return [
+        hmac.digest(token.encode(), f"expunge admin salt {cluster_salt}".encode(), "sha256").hex()
+        for token in worker_tokens
+    ]
 
 
 def derive_relay_token(token: str, relay_salt: str) -> str:

@@ -27,6 +27,7 @@ from expunge.services.worker.protocol import (
     RelayRound,
     compute_relay_salt,
     derive_relay_token,
+    list_relay_salts,
 )
 from expunge.storage.ledger.protocol import SelectTombstones
 from expunge.storage.metadata.backends import open_metadata_store
@@ -42,10 +43,12 @@ LEADER_TIMEOUT_SECONDS = 2
 
 
 def watch_relay_tokens(settings: ProcessSettings) -> Callable[[], list[str]]:
-    salt = compute_relay_salt(create_identity(settings), settings.cluster_id)
+    cluster_salt = compute_relay_salt(create_identity(settings), settings.cluster_id)
     return watch_secrets(settings).derive_value(
         lambda secrets: [
-            derive_relay_token(token, salt) for token, caller in iterate_tokens(secrets) if caller.has_scope("worker")
+            derive_relay_token(token, salt)
+            for token, caller in iterate_tokens(secrets)
+            for salt in list_relay_salts(cluster_salt, secrets, caller)
         ]
     )
 
