@@ -13,7 +13,7 @@ call `create_internal_pool` or `create_internal_server`, and a test refuses any 
   outlive `retire` on any open connection.
 - A purely lazy check had a hole: an idle process would miss a valid content that an invalid one followed. So each process also looks once a second, and a supervisor passes its last
   valid secrets to each process that it starts.
-- The predictor's cache of request heads skips authorization. It is cleared within 0.25 s of a change.
+- The predictor's cache of request heads skips authorization. A predictor takes new tokens within 0.25 s, and clears the cache in the same step: with two steps, a test saw a retired token accepted after the new one worked.
 - A worker's relay token came from the enrollment, so following a rotation would have needed a new enrollment, which a replaced cluster would also grant. The enrollment now carries a salt
   that names the cluster, and the worker derives the relay token from its own current token. The first version of this lost a [deliberate rule](../bugs/workers-retired-token-accepted.md), that retiring `worker_token` also ends a worker that
   joined as an admin; its test caught that, and an admin's salt now derives from `worker_token`. One process of a worker copies a node's authorities through the relay.

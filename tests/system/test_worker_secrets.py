@@ -37,10 +37,10 @@ def create_variables(cluster, token):
 
 def retire_tokens(cluster, *names):
     path = cluster.data_directory / "secrets.json"
+    cluster.stop()  # A running node could pass the tokens of an intermediate step to a worker.
     for name in names:
         for step in ("add", "switch", "retire"):
             replace_secrets(path, rotate_secret(read_secrets(path), name, step))
-    cluster.stop()
     cluster.start()
 
 

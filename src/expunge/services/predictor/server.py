@@ -136,10 +136,9 @@ class Predictor:
             Path(settings.node_directory), settings.process_index, config.serving.processes_per_node
         )
         self._batcher = PredictionBatcher(lease, loader, rounds, self._metrics, wait_limits, self._tasks)
-        self._authorizer = Authorizer(
-            get_token_digests or watch_secrets(settings).derive_value(compute_predictor_digests)
-        )
-        self._cached_token_digests = self._authorizer.get_digests()
+        self._get_new_digests = get_token_digests or watch_secrets(settings).derive_value(compute_predictor_digests)
+        self._token_digests = self._get_new_digests()
+        self._authorizer = Authorizer(lambda: self._token_digests)
         routes = Routes(self._authorizer, self._batcher, self, config.ensemble.feature_count)
         connection_count = http_limits.max_connection_count
         self._grpc_connection_count = (
@@ -199,10 +198,10 @@ class Predictor:
         self._rounds.stop_rounds()
         self._poller.stop_polling()
 
-    def _drop_outdated_heads(self) -> None:
-        """A cached head is not authorized again."""
-        if (token_digests := self._authorizer.get_digests()) is not self._cached_token_digests:
-            self._cached_token_digests = token_digests
+    def _update_token_digests(self) -> None:
+        """A cached head is not authorized again, so the cache is cleared in the same step."""
+        if (token_digests := self._get_new_digests()) is not self._token_digests:
+            self._token_digests = token_digests
             self._http.head_cache.clear()
 
     def is_serving(self) -> bool:
@@ -245,7 +244,7 @@ class Predictor:
             await asyncio.sleep(MAINTENANCE_INTERVAL_SECONDS)
             # The nominal interval, so that a pause of this process does not count against its clients.
             self._http.enforce_timeouts(MAINTENANCE_INTERVAL_SECONDS)
-            self._drop_outdated_heads()
+            self._update_token_digests()
             self._batcher.check_waiting_requests()
             self._rounds.update_stop_reason()
             self._poller.predictions_per_second = self._metrics.sample_prediction_rate()
