@@ -242,6 +242,7 @@ No program can decide these cases. Each entry has the argument.
 
 ## Fixed bugs
 
+- [The scrub of a large block of the archive costs an election, in every term](bugs/archive-scrub-costs-elections.md)
 - [A wave of 500,000 accounts on 48 machines overloads the ledger](bugs/ledger-large-wave-overloads-reads.md)
 - [A paused original serves for one lease after its replacement has erased a user](bugs/identity-paused-original-serves.md)
 - [An original ignores a claim that it cannot read](bugs/identity-unreadable-claim.md)

@@ -14,6 +14,8 @@ import psutil
 import pytest
 import yaml
 
+from benchmarks.harness.kafka import MockKafka, start_consumer
+from expunge.client.description import read_description
 from expunge.config import NodeConfig
 from expunge.transport.certificates import CertificateAuthority
 from tests.support.commands import get_json_output, run_expunge
@@ -122,7 +124,7 @@ def test_metrics_pass_promtool(cluster, role):
     assert result.returncode == 0, result.stderr
 
 
-def test_prometheus_scrapes_every_metric_that_the_rules_use(cluster, tmp_path):
+def test_prometheus_scrapes_every_metric_that_the_rules_use(cluster, tmp_path, monkeypatch):
     directory = shutil.copytree(DEPLOY_DIRECTORY / "prometheus", tmp_path / "prometheus")
     shutil.copy(cluster.ca_file, directory / "expunge-ca.pem")
     (directory / "expunge-monitor-token").write_text(cluster.secrets.monitor_token + "\n")
@@ -131,6 +133,10 @@ def test_prometheus_scrapes_every_metric_that_the_rules_use(cluster, tmp_path):
         cluster.nodes.items(), [("gateway", 8700), ("predictor", 8701)]
     ):
         config_text = config_text.replace(f"{name}.example.com:{port}", f"127.0.0.1:{node.get_port(role)}")
+    # The consumers' job is optional, so the file has it as a comment.
+    consumer_port = find_free_port()
+    config_text = re.sub(r"(?m)^  # (?=- |  )", "  ", config_text)
+    config_text = re.sub(r'"consumer-a.*"', f'"127.0.0.1:{consumer_port}"', config_text)
     assert "example.com" not in config_text
     (directory / "prometheus.yml").write_text(config_text)
     groups = yaml.safe_load((directory / "alerts.yml").read_text())["groups"]
@@ -148,14 +154,24 @@ def test_prometheus_scrapes_every_metric_that_the_rules_use(cluster, tmp_path):
     get_json_output("backup", "--output", tmp_path / "backup", "--data-directory", cluster.get_data_directory("a"))
     get_json_output("status", "--wait-healthy", "--data-directory", cluster.get_data_directory("a"))
     command = ["prometheus", f"--web.listen-address={address}", "--config.file=prometheus.yml"]
-    with subprocess.Popen(command, cwd=directory) as prometheus:
+    monkeypatch.setenv("EXPUNGE_CA_FILE", str(cluster.ca_file))
+    kafka, description = MockKafka(["records", "erasures", "dead"]), read_description(cluster.get_data_directory("a"))
+    flags = ["--records-topic=records", "--erasures-topic=erasures", "--dead-letter-topic=dead"]
+    flags.append(f"--metrics-port={consumer_port}")
+    with (
+        start_consumer(
+            kafka, description.gateway_urls, description.token, flags, tmp_path / "consumer.log"
+        ) as consumer,
+        subprocess.Popen(command, cwd=directory) as prometheus,
+    ):
         try:
-            wait_until(lambda: len(run_query("up == 1")) == 6 and len(run_query("expunge_leader_up == 1")) == 3)
+            wait_until(lambda: len(run_query("up == 1")) == 7 and len(run_query("expunge_leader_up == 1")) == 3)
             assert [name for name in metric_names if not run_query(name)] == []
             # The free space of the test's disk is unknown.
             assert [item for item in expressions if "free_bytes" not in item and run_query(item)] == []
         finally:
             prometheus.terminate()
+            consumer.kill()
 
 
 def list_logged_errors(path):

@@ -91,6 +91,35 @@ async def test_archive_is_opened_from_its_last_block_and_compaction_keeps_its_co
     assert sorted(stored, key=lambda details: details.status.sequence) == erasures[2:11]
 
 
+async def test_large_block_is_verified_and_compacted_one_small_file_at_a_time(files, monkeypatch):
+    archive, record_count = await write_archive(files, create_chain(BLOCK_SIZE)), 40_000
+    erasures = [ErasureDetails(ErasureStatus(f"{index:032x}", 1, 1, 0), []) for index in range(record_count)]
+    for start in range(0, record_count, 500):
+        await archive.put_erasures(erasures[start : start + 500])
+    decode_file, decoded_counts = ledger_archive._decode_file, [0]
+
+    def count_decoded_records(*arguments):
+        decoded_counts[-1] += len(values := decode_file(*arguments))
+        return values
+
+    async def count_iterations():
+        while True:
+            await asyncio.sleep(0)
+            decoded_counts.append(0)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(ledger_archive, "_decode_file", count_decoded_records)
+        task = asyncio.create_task(count_iterations())
+        await archive.read_block(0)
+        assert max(decoded_counts) <= 500 + BLOCK_SIZE
+        assert await archive.compact_block(0)
+        await archive.read_block(0)
+        task.cancel()
+    assert max(decoded_counts) < record_count / 3
+    assert len(await files.list_names(f"{archive.id}/000000_erasures_000000000")) < 10
+    assert sorted(await anext(archive.iterate_erasures(1, 1)), key=lambda details: details.status.id) == erasures
+
+
 async def test_late_writes_of_a_deposed_leader_remove_nothing(files):
     items = create_chain(BLOCK_SIZE + 3)
     deposed_archive = await write_archive(files, items[:2])

@@ -21,10 +21,10 @@ from expunge.protocol import Request
 from expunge.services.controller.archive_client import ArchiveSession
 from expunge.storage.archive.ledger_archive import (
     SEQUENCES_PER_BLOCK,
-    ArchiveBlock,
     ArchiveRecord,
     LedgerArchive,
     get_block_index,
+    pause_after_decoding,
 )
 from expunge.storage.archive.location import create_claim, read_location
 from expunge.storage.archive.records import MissingKeysError, get_id_rules, get_shard_layout, open_files
@@ -110,37 +110,34 @@ async def scrub_block(ledger: Ledger, archive: LedgerArchive, head: LedgerHead) 
     """Read the block of the archived `head`, and copy from the ledger what it lacks of the chain through `head`."""
     block_index = get_block_index(head.sequence)
     after_sequence, block = block_index * SEQUENCES_PER_BLOCK, await archive.read_block(block_index)
-    known_items, chain, erasure_ids = dict(block.entries), [], set[str]()
+    known_items, chain, erasure_ids = dict(block.entries), [], list[str]()
     while head.sequence > after_sequence:
         if head not in known_items:
             known_items |= {get_entry_head(item): item for item in await ledger.read_ancestors(after_sequence, head)}
         chain.append(known_items[head])
         entry = decode_entry(chain[-1])
-        erasure_ids.update(erasure.id for erasure in entry.erasures)
+        erasure_ids += (erasure.id for erasure in entry.erasures)
         head = entry.parent_head
+        await pause_after_decoding(len(chain[-1].value))
     missing_entry_count = sum(get_entry_head(item) not in block.entries for item in chain)
-    erasures, purge_times, sorted_ids = [], _collect_purge_times(block), sorted(erasure_ids)
-    for start in range(0, len(sorted_ids), ERASURES_PER_READ):
-        records = await ledger.get_erasures(sorted_ids[start : start + ERASURES_PER_READ])
-        erasures += _select_unarchived(records.values(), purge_times)
+    erasures = []
+    for start in range(0, len(erasure_ids), ERASURES_PER_READ):
+        records = await ledger.get_erasures(erasure_ids[start : start + ERASURES_PER_READ])
+        erasures += _select_unarchived(records.values(), block.purge_times)
     if erasures:
         # An erasure reaches the archive before the ledger, but it may have reached both since the block was read.
         block = await archive.read_block(block_index)
-        erasures = _select_unarchived(erasures, _collect_purge_times(block))
+        erasures = _select_unarchived(erasures, block.purge_times)
     # The deletion comes first, because a new file may get the name of a damaged one.
     await archive.delete_files(block.damaged_keys)
     if missing_entry_count:
         await archive.write_entries(chain[::-1], archive.version)
-    await archive.put_erasures(erasures)
+    for start in range(0, len(erasures), ERASURES_PER_READ):
+        await archive.put_erasures(erasures[start : start + ERASURES_PER_READ])
     # The finished erasures take about as much as the entries, in the archive and in the ledger.
     byte_count = 3 * sum(len(item.value) for item in chain)
     pause_seconds = max(block.file_count * SCRUB_PAUSE_SECONDS_PER_FILE, byte_count / SCRUBBED_BYTES_PER_SECOND)
     return ScrubResult(head, missing_entry_count + len(erasures), max(pause_seconds, MIN_SCRUB_PAUSE_SECONDS))
-
-
-def _collect_purge_times(block: ArchiveBlock) -> dict[str, float]:
-    """A failover repeats a purge, so an erasure may have several records. The latest is the one that was reported."""
-    return dict(sorted((details.status.id, details.status.purged_at or 0) for details in block.erasures))
 
 
 def _select_unarchived(erasures: Iterable[ErasureDetails], purge_times: dict[str, float]) -> list[ErasureDetails]:

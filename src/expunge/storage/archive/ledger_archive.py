@@ -58,6 +58,11 @@ _SUCCESSOR_NAME = "successor"
 _CONCURRENT_READ_COUNT = 16
 # A block with fewer files was back-filled, or consists of a few waves, and gains nothing from a compaction.
 _MIN_COMPACTED_FILE_COUNT = 8
+# The leader verifies and compacts blocks on its event loop, and a block can have millions of records. So it decodes one
+# file at a time, at this rate at most, and merges only small files (journal/bugs/archive-scrub-costs-elections.md).
+_DECODED_BYTES_PER_SECOND = 20 * 1024**2
+_MAX_MERGED_FILE_BYTES = 128 * 1024
+_COMPACTED_FILE_BYTES = 512 * 1024
 
 
 class OldOwner(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -114,7 +119,8 @@ class ArchiveBlock(NamedTuple):
     """The intact content of one block."""
 
     entries: dict[LedgerHead, LedgerItem]
-    erasures: list[ErasureDetails]
+    # By erasure id, the latest time of its purge, or 0. A failover repeats a purge, and the latest was reported.
+    purge_times: dict[str, float]
     file_count: int
     damaged_keys: list[str]
 
@@ -305,9 +311,14 @@ class LedgerArchive:
         )
         directory = self._get_directory("erasures", block_index)
         erasure_names = await self._files.list_names(directory)
-        erasures, damaged_erasure_keys = await self._read_values(directory, erasure_names, ErasureDetails)
+        purge_times: dict[str, float] = {}
+        async for name, _, erasures in self._iterate_erasure_files(directory, erasure_names):
+            if erasures is None:
+                damaged_keys.append(f"{directory}/{name}")
+            for status in (details.status for details in erasures or ()):
+                purge_times[status.id] = max(status.purged_at or 0, purge_times.get(status.id, 0))
         entries, file_count = {get_entry_head(item): item for item in items}, len(entry_names) + len(erasure_names)
-        return ArchiveBlock(entries, erasures, file_count, damaged_keys + damaged_erasure_keys)
+        return ArchiveBlock(entries, purge_times, file_count, damaged_keys)
 
     async def repair_identity(self, marker: str, claim: Claim, id_rules: IdRules, layout: ShardLayout) -> int:
         """Write the files that belong to no block again if they are missing or damaged, and return their number."""
@@ -388,7 +399,7 @@ class LedgerArchive:
             await self._write_erasure_file(self._get_directory("erasures", block_index), block_erasures)
 
     async def compact_block(self, block_index: int) -> bool:
-        """Replace the files of a full block, up to one for each entry and each erasure, with two.
+        """Replace the files of a full block, up to one for each entry and each erasure, with few.
 
         Stop and return False at a missing entry or a damaged file, which the compacted file would hide.
         """
@@ -402,12 +413,22 @@ class LedgerArchive:
             await self._files.write_file(f"{directory}/{name}", _encode_file(list(dict.fromkeys(items))))
             await self.delete_files(f"{directory}/{file.name}" for file in files if file.name != name)
         directory = self._get_directory("erasures", block_index)
-        if len(names := await self._files.list_names(directory)) >= _MIN_COMPACTED_FILE_COUNT:
-            erasures, damaged_keys = await self._read_values(directory, names, ErasureDetails)
-            if damaged_keys:
+        names = await self._files.list_names(directory)
+        return len(names) < _MIN_COMPACTED_FILE_COUNT or await self._merge_erasure_files(directory, names)
+
+    async def _merge_erasure_files(self, directory: str, names: list[str]) -> bool:
+        """Stop and return False at a damaged file."""
+        group: dict[str, list[ErasureDetails]] = {}
+        group_bytes = 0
+        async for name, size, erasures in self._iterate_erasure_files(directory, names):
+            if erasures is None:
                 return False
-            name = await self._write_erasure_file(directory, erasures)
-            await self.delete_files(f"{directory}/{old_name}" for old_name in names if old_name != name)
+            if size <= _MAX_MERGED_FILE_BYTES:
+                group[name], group_bytes = erasures, group_bytes + size
+            if len(group) > 1 and (group_bytes >= _COMPACTED_FILE_BYTES or name == names[-1]):
+                new_name = await self._write_erasure_file(directory, list(itertools.chain(*group.values())))
+                await self.delete_files(f"{directory}/{old_name}" for old_name in group if old_name != new_name)
+                group, group_bytes = {}, 0
         return True
 
     def create_generation(self, branch_digest: bytes) -> "LedgerArchive":
@@ -463,14 +484,31 @@ class LedgerArchive:
         """Return the values of the intact files, and the keys of the damaged ones."""
         values: list[Value] = []
         damaged_keys = []
-        for start in range(0, len(names), _CONCURRENT_READ_COUNT):
-            keys = [f"{directory}/{name}" for name in names[start : start + _CONCURRENT_READ_COUNT]]
-            for key, data in zip(keys, await asyncio.gather(*map(self._files.read_file, keys)), strict=True):
-                if (file_values := _decode_file(key, data, value_type)) is None:
-                    damaged_keys.append(key)
-                else:
-                    values += file_values
+        async for name, data in self._iterate_files(directory, names):
+            if (file_values := _decode_file(f"{directory}/{name}", data, value_type)) is None:
+                damaged_keys.append(f"{directory}/{name}")
+            else:
+                values += file_values
         return values, damaged_keys
+
+    async def _iterate_erasure_files(
+        self, directory: str, names: list[str]
+    ) -> AsyncIterator[tuple[str, int, list[ErasureDetails] | None]]:
+        """Yield the name, the size and the records of each file, or None for those of a damaged one."""
+        async for name, data in self._iterate_files(directory, names):
+            yield name, len(data), _decode_file(f"{directory}/{name}", data, ErasureDetails)
+            await pause_after_decoding(len(data))
+
+    async def _iterate_files(self, directory: str, names: list[str]) -> AsyncIterator[tuple[str, bytes]]:
+        for start in range(0, len(names), _CONCURRENT_READ_COUNT):
+            group = names[start : start + _CONCURRENT_READ_COUNT]
+            contents = await asyncio.gather(*(self._files.read_file(f"{directory}/{name}") for name in group))
+            for item in zip(group, contents, strict=True):
+                yield item
+
+
+async def pause_after_decoding(byte_count: int) -> None:
+    await asyncio.sleep(byte_count / _DECODED_BYTES_PER_SECOND)
 
 
 def _encode_file(values: Sequence[Message]) -> bytes:
