@@ -15,7 +15,8 @@ COPY pyproject.toml uv.lock README.md LICENSE ./
 COPY src src
 # For example "--extra torch".
 ARG UV_SYNC_FLAGS=""
-RUN UV_PROJECT_ENVIRONMENT=/opt/expunge /opt/uv/bin/uv sync --frozen --no-dev --no-editable --no-cache ${UV_SYNC_FLAGS}
+RUN UV_PROJECT_ENVIRONMENT=/opt/expunge \
+    /opt/uv/bin/uv sync --frozen --no-dev --no-editable --no-cache --extra kafka ${UV_SYNC_FLAGS}
 COPY scripts/compile_kernels.py ./
 # Such as x86-64-v3. By default the kernels are for the CPU of the building machine.
 ARG CPU_NAME=""
@@ -35,6 +36,6 @@ RUN useradd --uid 8700 --home-dir /tmp --shell /usr/sbin/nologin expunge \
 ENV PATH=/opt/expunge/bin:/usr/local/bin:/usr/bin:/bin NUMBA_CACHE_DIR=/tmp/kernel-cache
 USER 8700:8700
 WORKDIR /var/lib/expunge
-EXPOSE 8700-8710
+EXPOSE 8700-8711
 ENTRYPOINT ["/opt/expunge/bin/entrypoint"]
 CMD ["--help"]

@@ -516,6 +516,7 @@ No program can decide these cases. Each entry has the argument.
 - [A stall of the leader refuses a quorum change](bugs/quorum-leader-stall-refuses-change.md)
 - [A member that was added after the snapshot damages the recovered cluster](bugs/quorum-member-from-abandoned-history.md)
 - [A cluster that moves as a whole starts a second archive](bugs/quorum-moved-cluster-splits-archive.md)
+- [A node with an empty disk exited while one etcd peer lagged](bugs/etcd-join-asks-a-lagging-peer.md)
 - [`quorum remove` could remove the majority of etcd or of the grantors](bugs/quorum-removal-ignores-stopped-services.md)
 - [A machine that was lost during a removal blocked every later quorum change](bugs/quorum-second-loss-blocks-changes.md)
 - [One of two nodes cannot change its address](bugs/quorum-two-nodes-cannot-move.md)

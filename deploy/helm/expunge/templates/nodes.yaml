@@ -71,6 +71,7 @@ spec:
           ports:
             - { name: gateway, containerPort: 8700 }
             - { name: predictor, containerPort: 8701 }
+            - { name: grpc, containerPort: 8711 }
           # A pod has one readiness probe, so this one covers the predictor. It never gives up, because a restart
           # would not end a wait for peers.
           startupProbe:

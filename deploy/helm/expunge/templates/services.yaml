@@ -10,6 +10,7 @@ spec:
   ports:
     - { name: gateway, port: 8700 }
     - { name: predictor, port: 8701 }
+    - { name: grpc, port: 8711 }
 ---
 apiVersion: v1
 kind: Service
@@ -20,3 +21,4 @@ spec:
   ports:
     - { name: gateway, port: 8700 }
     - { name: predictor, port: 8701 }
+    - { name: grpc, port: 8711 }

@@ -5,6 +5,7 @@ delete its old data without a loss.
 """
 
 import asyncio
+from collections.abc import Mapping
 
 import msgspec
 
@@ -14,6 +15,7 @@ from expunge.config import ProcessSettings, Quorum, QuorumChange
 from expunge.errors import UnavailableError
 from expunge.storage.metadata.etcd_connection import EtcdConnection, get_managed_url
 from expunge.storage.metadata.etcd_members import (
+    EtcdMemberRecord,
     add_etcd_member,
     list_etcd_members,
     read_etcd_versions,
@@ -21,6 +23,26 @@ from expunge.storage.metadata.etcd_members import (
 )
 from expunge.storage.metadata.etcd_metadata import EtcdMetadataStore
 from expunge.storage.quorum_view import QUORUM_KEY
+
+
+def select_joining_members(
+    member_lists: Mapping[str, list[EtcdMemberRecord]], peer_url: str
+) -> list[EtcdMemberRecord] | None:
+    """Return the list with which the empty member at `peer_url` can start, or None if no peer has it registered.
+
+    etcd takes its identity from the first peer that answers, in the order of their URLs, and exits if that list lacks
+    it. So this raises UnavailableError until that peer has applied the registration.
+    """
+    if not member_lists:
+        raise UnavailableError("no etcd member answers")
+    current_urls = [
+        url
+        for url, members in member_lists.items()
+        if any(member.peer_url == peer_url and not member.has_started for member in members)
+    ]
+    if current_urls and min(member_lists) not in current_urls:
+        raise UnavailableError(f"the etcd member at {min(member_lists)} has not yet applied this member's addition")
+    return member_lists[min(member_lists)] if current_urls else None
 
 
 async def register_empty_member(

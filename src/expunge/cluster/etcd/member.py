@@ -17,7 +17,7 @@ from collections.abc import Callable, Collection
 from contextlib import suppress
 from pathlib import Path
 
-from expunge.cluster.etcd.join import register_empty_member
+from expunge.cluster.etcd.join import register_empty_member, select_joining_members
 from expunge.cluster.etcd.raft_log import read_log_position
 from expunge.cluster.etcd.restarts import RestartCoordinator
 from expunge.cluster.etcd.start_counters import GetMemberState, StartCounters, compute_next_counter
@@ -37,7 +37,7 @@ from expunge.storage.metadata.etcd_connection import (
     watch_managed_credentials,
 )
 from expunge.storage.metadata.etcd_divergence import has_member_diverged
-from expunge.storage.metadata.etcd_members import list_known_etcd_members
+from expunge.storage.metadata.etcd_members import fetch_member_lists
 from expunge.storage.metadata.etcd_metadata import EtcdMetadataStore
 from expunge.transport.quorum import gather_quorum
 from expunge.transport.secrets_file import get_secrets, watch_accepted_tokens, watch_secrets
@@ -309,10 +309,10 @@ class ManagedEtcd(SupervisedProcess):
         if not self.counters.read_file().has_rejoined or (self._directory / "member" / "wal").exists():
             return names
         # The others may have no quorum until this member runs: two of four, for example.
-        members = await list_known_etcd_members(self._peers)
-        if all(member.peer_url != get_managed_url(self.settings.node, "etcd_peer") for member in members):
+        peer_url = get_managed_url(self.settings.node, "etcd_peer")
+        if (members := select_joining_members(await fetch_member_lists(self._peers), peer_url)) is None:
             await self._rejoin_cluster(self.counters.read_counter())
-            members = await list_known_etcd_members(self._peers)
+            raise UnavailableError("it has just been added to etcd again")
         return {member.peer_url: names.get(member.peer_url, f"member-{member.id:x}") for member in members}
 
     def _create_command(self, version: EtcdVersion, initial_members: dict[str, str]) -> list[str]:

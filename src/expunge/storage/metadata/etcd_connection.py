@@ -20,6 +20,7 @@ from expunge.config import NodeConfig, ProcessSettings, Secrets, TlsConfig
 from expunge.errors import UnavailableError
 from expunge.storage.quorum_view import open_quorum_view
 from expunge.transport.certificates import CertificateAuthority, Credentials
+from expunge.transport.quorum import gather_replies
 from expunge.transport.secrets_file import watch_accepted_tokens, watch_secrets
 from expunge.transport.tls import create_verifying_context, load_identity
 from expunge.transport.watched_files import WatchedFiles
@@ -157,15 +158,15 @@ class EtcdConnection:
         """Select a member that has caught up and belongs to a quorum, or raise UnavailableError."""
         await self.call_hedged(self._probe)
 
-    async def read_version(self, url: str, timeout_seconds: float) -> str:
-        reply = await self._call_member(
-            url,
-            lambda member, timeout: member.maintenance.Status(rpc.StatusRequest(), timeout=timeout),
-            timeout_seconds,
-        )
-        if isinstance(reply, UnavailableError):
-            raise reply
-        return str(reply.version)
+    async def call_each_member(self, call: EtcdCall, timeout_seconds: float) -> dict[str, Any]:
+        """Return the reply of each member that answers, by its URL."""
+
+        async def call_member(url: str) -> Any:
+            if isinstance(reply := await self._call_member(url, call, timeout_seconds), UnavailableError):
+                raise reply
+            return reply
+
+        return await gather_replies(call_member, self.list_urls())
 
     async def probe_member(self, url: str, timeout_seconds: float) -> None:
         """Raise UnavailableError unless the member at `url` has caught up and belongs to a quorum.

@@ -6,11 +6,10 @@ from typing import Any, NamedTuple
 from aetcd import rpc
 
 from expunge.storage.metadata.etcd_connection import EtcdConnection, EtcdMember
-from expunge.transport.quorum import gather_replies
 
 # 3.5.1 to 3.5.19 store a promoted member as a learner, which 3.6 then believes (etcd-io/etcd#19557).
 _LOST_PROMOTION_VERSION_PATTERN = re.compile(r"3\.5\.([1-9]|1\d)\b")
-_VERSION_TIMEOUT_SECONDS = 1
+_MEMBER_TIMEOUT_SECONDS = 1
 
 
 class EtcdMemberRecord(NamedTuple):
@@ -26,9 +25,10 @@ async def list_etcd_members(connection: EtcdConnection) -> list[EtcdMemberRecord
     return _decode_members(await connection.call_once(_call_member_list))
 
 
-async def list_known_etcd_members(connection: EtcdConnection) -> list[EtcdMemberRecord]:
-    """Return one member's own list, which may be outdated but needs no quorum."""
-    return _decode_members(await connection.call_hedged(_call_member_list))
+async def fetch_member_lists(connection: EtcdConnection) -> dict[str, list[EtcdMemberRecord]]:
+    """Return, by URL, the own list of each member that answers. It may be outdated, but needs no quorum."""
+    replies = await connection.call_each_member(_call_member_list, _MEMBER_TIMEOUT_SECONDS)
+    return {url: _decode_members(reply) for url, reply in replies.items()}
 
 
 def _call_member_list(member: EtcdMember, timeout_seconds: float) -> Any:
@@ -49,9 +49,10 @@ async def add_etcd_member(connection: EtcdConnection, peer_url: str, is_learner:
 
 async def read_etcd_versions(connection: EtcdConnection) -> list[str]:
     """Return the versions of the members that answer."""
-    urls = connection.list_urls()
-    replies = await gather_replies(lambda url: connection.read_version(url, _VERSION_TIMEOUT_SECONDS), urls)
-    return list(replies.values())
+    replies = await connection.call_each_member(
+        lambda member, timeout: member.maintenance.Status(rpc.StatusRequest(), timeout=timeout), _MEMBER_TIMEOUT_SECONDS
+    )
+    return [str(reply.version) for reply in replies.values()]
 
 
 async def can_store_promotion(connection: EtcdConnection) -> bool:
