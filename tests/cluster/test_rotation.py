@@ -204,8 +204,8 @@ async def check_etcd_authority(node, old_secrets, new_secrets):
     url, credentials = get_managed_url(node), issue_managed_credentials(node, new_secrets)
     old_credentials = issue_managed_credentials(node, old_secrets)._replace(ca_certificate=credentials.ca_certificate)
     connection, old_connection = (EtcdConnection(lambda: [url], item) for item in (credentials, old_credentials))
-    await connection.read_version(url, WAIT_SECONDS)
+    await connection.probe_member(url, WAIT_SECONDS)
     with pytest.raises(UnavailableError, match="UNAVAILABLE"):
-        await old_connection.read_version(url, WAIT_SECONDS)
+        await old_connection.probe_member(url, WAIT_SECONDS)
     await connection.close()
     await old_connection.close()
