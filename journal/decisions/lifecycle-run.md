@@ -1,0 +1,26 @@
+# The lifecycle run
+
+## The question
+
+Can a platform run the cluster with no operator? `python -m faults.lifecycle` replaces every machine, grows from 5 to 12 nodes and back, rotates every secret and upgrades, under the fault
+harness's workload and with its checker. `faults/README.md` has the phases.
+
+## Choices
+
+- **The platform knows only what Kubernetes knows:** two readiness probes and 10 s. It does not ask `/health/stoppable` or wait for purges between machines, which would have made the run easier.
+- **The oldest nodes leave.** Removing the newest, as a StatefulSet does, moves no seat. This way the whole quorum moves, and the last replacements find the cluster only through the archive.
+- **A crashed machine loses its address first,** so its peers get no reset, and packets to the old address vanish.
+- **Each node's predictor is checked by itself,** besides the SDK. Only that of the node being replaced may fail, or take over 2.5 s.
+
+## Runs
+
+All ran on six CPUs that two other workloads shared, on a machine with a load average of 60 to 370.
+
+| Seed; phases | SDK predictions failed | Direct ones that had to be answered, and were not | Lost, wrong or unpurged | Then |
+|---|---|---|---|---|
+| 0; replace, grow, shrink, replace | 0 of 3,945 | 4 of 29,146 | None | |
+| 2, with a bucket; upgrade, replace | 0 of 2,810 | Timeouts in 14 pairs of node and step, of 17,090 requests | None | The harness was changed |
+| 3; rotate, replace | 0 | 0 of 16,560 | None, but the run ended when a node exited | [The product was fixed](../bugs/etcd-join-asks-a-lagging-peer.md) |
+
+**The timeouts that were examined were the harness's own.** In those seconds its clients sent nothing, even a failed name lookup took 4 s, and the leader logged its progress every second. Disk searches
+held the GIL, and listings of processes and `sync` ran on the event loop. They moved to another process and to threads. No limit, rate or check changed, and the log now reports each stall of the clients.
