@@ -68,6 +68,7 @@ before the split into subpackages.
 - [Rolling upgrades](decisions/rolling-upgrades.md)
 - [The stored placement](decisions/stored-placement.md)
 - [Joining by seeds](decisions/seed-discovery.md)
+- [The lifecycle run](decisions/lifecycle-run.md)
 - [The container image and the Helm chart](decisions/image-and-chart.md)
 
 ## Object storage

@@ -59,10 +59,10 @@ async def run_phases(
     platform.mount_tls_files(certificate_directory, [certificate_directory])
     await asyncio.gather(*map(platform.start_node, platform.nodes[:SEED_COUNT]))
     workload = Workload(platform.config, platform.read_secrets().token, seed, history, has_shipped_defaults=True)
-    lifecycle = Lifecycle(platform, workload, history)
-    lifecycle.route_clients()
     create_searcher = partial(RemoteSearcher, executor, ignored_indexes=list_background_indexes(workload.records))
     searchers = {node: create_searcher(node.name, node.disk_directory) for node in platform.nodes}
+    lifecycle = Lifecycle(platform, workload, history, searchers)
+    lifecycle.route_clients()
     if bucket := platform.bucket:
         bucket_searcher = create_searcher(BUCKET_NAME, bucket.mirror_directory)
         prefix_names = {read_prefix_name(platform.nodes[0].disk_directory)}

@@ -5,15 +5,15 @@ import contextlib
 import logging
 import sys
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from typing import get_args
 
 from expunge.cluster.rotation import SecretName
 from faults.clients import GATEWAY_TIMEOUT_SECONDS
 from faults.cluster import Node
-from faults.disk_search import DiskSearcher
 from faults.history import Fault, History, PublicKey, Round
 from faults.lifecycle.platform import MAX_NODE_COUNT, SEED_COUNT, Platform
+from faults.lifecycle.search_process import RemoteSearcher
 from faults.next_build import COUNT_WARNING_PREFIX, create_next_build
 from faults.workload import RecoveryError, Workload
 
@@ -24,7 +24,10 @@ _RELOAD_SECONDS = 3
 
 
 class Lifecycle:
-    def __init__(self, platform: Platform, workload: Workload, history: History) -> None:
+    def __init__(
+        self, platform: Platform, workload: Workload, history: History, searchers: Mapping[Node, RemoteSearcher]
+    ) -> None:
+        self._searchers = searchers
         self._platform = platform
         self._workload = workload
         self._history = history
@@ -87,8 +90,7 @@ class Lifecycle:
                 platform.deployed_nodes.remove(node)
                 self.route_clients()
                 await platform.stop_node(node)
-                searcher = DiskSearcher(node.name, node.disk_directory)
-                search = await asyncio.to_thread(searcher.search_files, node.disk_directory)
+                search = await asyncio.to_thread(self._searchers[node].search_files, node.disk_directory)
                 if paths := set(search.tokens.values()):
                     raise RecoveryError(f"the drained node {node.name} still has records in {sorted(paths)}")
                 await asyncio.to_thread(node.wipe_disk)

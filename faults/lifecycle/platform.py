@@ -153,11 +153,11 @@ class Platform:
 
     async def start_node(self, node: Node) -> None:
         """Start `node` at a new address, and return once both probes have passed for MIN_READY_SECONDS."""
+        if node not in self.deployed_nodes:
+            self.deployed_nodes.append(node)
         address = namespaces.get_node_address(next(self._address_indexes))
         command = ["ip", "-n", node.name, "address", "add", f"{address}/24", "dev", "eth0"]
         await asyncio.to_thread(subprocess.run, command, check=True)
-        if node not in self.deployed_nodes:
-            self.deployed_nodes.append(node)
         await asyncio.to_thread(node.start, self._process_group, "--zone", node.config.zone)
         await asyncio.sleep(DNS_DELAY_SECONDS)
         await asyncio.to_thread(self._write_dns_record, node, address)
