@@ -22,6 +22,8 @@ before the split into subpackages.
 - [Receipts, previews and lists of ids](decisions/receipts-and-bulk-erasure.md)
 - [Receipts and reports that stay true](decisions/true-receipts.md)
 - [The erasure feed](decisions/erasure-feed.md)
+- [Results for each item, and one count for each id](decisions/per-item-results.md)
+- [The Kafka consumer](decisions/kafka-consumer.md)
 
 ## The ledger and recovery
 
