@@ -66,7 +66,8 @@ class StateFeed:
         visited_sequence = cursor.visited_sequence if cursor and page.statuses is not None else finished_sequence
         changes = [status for status in page.statuses or () if status.sequence <= visited_sequence]
         new_statuses: list[ErasureStatus] = []
-        if visited_sequence < page.ledger_head.sequence:
+        # A visit returns current states, which the rest of a truncated list would repeat.
+        if not page.is_truncated and visited_sequence < page.ledger_head.sequence:
             index = await self._load_index(page.ledger_head)
             erasure_ids, visited_sequence = list_next_erasure_ids(index, visited_sequence, PAGE_ERASURE_COUNT)
             new_statuses = await self._fetch_all_statuses(erasure_ids)
