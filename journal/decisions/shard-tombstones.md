@@ -73,3 +73,9 @@ On one machine the controllers then wrote 64 MB in place of 107. Having a ledger
 
 - Each node receives it once, and writes a file of 50 MB.
 - A trainer that audits reads it from its reducer, and keeps 32 MB. A job of another ensemble, and a worker's trainer after 20 s, index all of it, at 100 MB and 0.2 CPU-seconds.
+
+## Under faults
+
+The harness's waves are too small to reach these paths. So two campaigns ran on a copy with `MAX_SMALL_ENTRY_BYTES = 0`, in which every entry is large. Every promise held in both:
+`--seed 11 --fault-count 30 --operator-fault-count 4 --worker-count 1`, and `--seed 13 --fault-count 14 --operator-fault-count 5 --node-count 5 --ensembles --kinds default agent recovery`.
+`tests/system/test_large_entries.py` has the real threshold.
