@@ -188,11 +188,13 @@ class Campaign:
         try:
             script = scenario and partial(self._run_scenario, scenario)
             await self._workload.run_clients(partial(self._inject_faults, start_round), script)
-            if self._options.has_shipped_defaults:  # The last search needs the final models on the disks.
-                await asyncio.sleep(StoreOptions().write_delay_seconds + _SEARCH_INTERVAL_SECONDS)
-            for node in self._cluster.nodes + self._cluster.workers:
-                await self._search_disk(node, node.disk_directory)
-            await self._search_bucket()
+            # The controls of the last search need the final models on the disks, also with a shortened write delay.
+            write_delay_seconds = StoreOptions().write_delay_seconds * self._options.has_shipped_defaults
+            for delay_seconds in (0, write_delay_seconds + _SEARCH_INTERVAL_SECONDS):
+                await asyncio.sleep(delay_seconds)
+                for node in self._cluster.nodes + self._cluster.workers:
+                    await self._search_disk(node, node.disk_directory)
+                await self._search_bucket()
         finally:
             await self._cluster.close()
 
