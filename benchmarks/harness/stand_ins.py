@@ -26,6 +26,7 @@ import uvloop
 
 from expunge import protocol
 from expunge.config import NodeConfig, ProcessSettings
+from expunge.control.erasure.purge import compute_poll_pause_seconds
 from expunge.control.quorum.lease import NO_VERSION, Lease
 from expunge.control.state.deltas import compute_list_digest, compute_nodes_digest
 from expunge.errors import ExpungeError, OverloadedError, UnavailableError
@@ -357,7 +358,7 @@ class StandInNode:
         )
         while True:
             if view := await self._try_call(leader, poll):
-                await asyncio.sleep(SWEEP_SECONDS)
+                await asyncio.sleep(SWEEP_SECONDS + compute_poll_pause_seconds(size.nodes))
                 poll = msgspec.structs.replace(
                     poll,
                     swept_term=view.leader_term,

@@ -2,7 +2,7 @@ import asyncio
 
 import pytest
 
-from expunge.protocol import ErasureChanges
+from expunge.protocol import ErasureChanges, PlacedNode
 from expunge.services.gateway.erasure_feed import ErasureFeed
 
 
@@ -17,6 +17,22 @@ class ScriptedLeader:
 
 def create_changes(cursor):
     return ErasureChanges(1, cursor, [], [], (), None)
+
+
+async def test_idle_gateway_of_a_large_cluster_pauses_until_it_awaits_an_erasure():
+    leader, awaited_ids = ScriptedLeader(), set()
+    feed = ErasureFeed(leader, awaited_ids)
+    changes = asyncio.create_task(feed.poll_changes())
+    (await leader.calls.get())[1].set_result(ErasureChanges(1, 5, [], [PlacedNode("node")] * 200, (), None))
+    await changes
+    changes = asyncio.create_task(feed.poll_changes())
+    await asyncio.sleep(0.01)
+    assert leader.calls.empty()
+    awaited_ids.add("new")
+    feed.report_new_id()
+    poll, _ = await asyncio.wait_for(leader.calls.get(), 0.5)
+    assert (poll.cursor, poll.ids) == (5, {"new"})
+    changes.cancel()
 
 
 @pytest.mark.parametrize("has_reply_arrived", [False, True])

@@ -173,9 +173,8 @@ class RpcServer:
             request = decoder.decode(body)
         except msgspec.DecodeError as error:
             raise InvalidInputError(f"{label}: {error}") from error
-        result = handler(request)
-        future = asyncio.ensure_future(result)
-        if future is not result:
+        if not isinstance(future := handler(request), asyncio.Future):
+            future = asyncio.ensure_future(future)
             self._tasks.add(future)
             future.add_done_callback(self._tasks.discard)
         return future, isinstance(request, BulkRead)
@@ -228,7 +227,8 @@ class _ServerConnection(FrameProtocol):
             self._reads[call_id] = future
         call_bytes = len(body) + _CALL_OVERHEAD_BYTES
         self._pending_bytes += call_bytes
-        self._update_flow_control()
+        if self._pending_bytes >= _MAX_PENDING_BYTES:
+            self._update_flow_control()
         future.add_done_callback(functools.partial(self._send_reply, call_id, label, call_bytes))
 
     def _cancel_read(self, call_id: int) -> None:
@@ -273,6 +273,8 @@ class _ServerConnection(FrameProtocol):
             self._pending_bytes += sum(map(len, body)) + _CALL_OVERHEAD_BYTES
         else:
             self.send_frame(call_id, label, body)
+            if self._is_reading:
+                return
         self._flush_replies()
 
     def _take_reply(self, call_id: int) -> tuple[str, Body]:

@@ -21,11 +21,12 @@ from expunge.protocol import PollSweep, ShardSnapshot, SweepView
 
 ROUND_INTERVAL_SECONDS = 0.5
 MIN_ROUND_INTERVAL_SECONDS = 0.1
-# A round costs the leader a poll and a view for each store, so a large cluster has no faster ones for a waiting purge.
+# A round costs the leader a poll and a view for each store, so a large cluster has fewer, down to one in this interval.
 MAX_VIEWS_PER_SECOND = 160
+MAX_ROUND_INTERVAL_SECONDS = 1
 # In a wave each view lists most shards, and makes each store delete and read files. Most of that can follow the wave.
 MAX_WAVE_VIEWS_PER_SECOND = 16
-MAX_WAVE_ROUND_INTERVAL_SECONDS = 3
+MAX_WAVE_ROUND_INTERVAL_SECONDS = 6
 PIN_TIMEOUT_SECONDS = 60
 MAX_PINS = 256
 
@@ -50,6 +51,15 @@ class PendingPurge:
 class _StagedView:
     commit_number: int
     view: SweepView
+
+
+def _compute_paced_interval_seconds(node_count: int) -> float:
+    return min(node_count / MAX_VIEWS_PER_SECOND, MAX_ROUND_INTERVAL_SECONDS)
+
+
+def compute_poll_pause_seconds(node_count: int) -> float:
+    """Return how long a store waits after a sweep, so that its next poll does not expire before the next round."""
+    return max(0, _compute_paced_interval_seconds(node_count) - ROUND_INTERVAL_SECONDS)
 
 
 class PurgeTracker:
@@ -112,8 +122,8 @@ class PurgeTracker:
     def start_round(self, now: float, is_wave_running: bool) -> bool:
         """Start a round if one is due. The caller then passes its view to `stage_view`."""
         is_awaited = bool(self.sweeping) and self.sweeping[-1].required_round > self.round
-        min_seconds = max(MIN_ROUND_INTERVAL_SECONDS, len(self._membership.members) / MAX_VIEWS_PER_SECOND)
-        interval_seconds = min(min_seconds, ROUND_INTERVAL_SECONDS) if is_awaited else ROUND_INTERVAL_SECONDS
+        min_seconds = MIN_ROUND_INTERVAL_SECONDS if is_awaited else ROUND_INTERVAL_SECONDS
+        interval_seconds = max(min_seconds, _compute_paced_interval_seconds(len(self._membership.members)))
         if is_wave_running and len(self._membership.members) > MAX_WAVE_VIEWS_PER_SECOND * ROUND_INTERVAL_SECONDS:
             wave_seconds = len(self._membership.members) / MAX_WAVE_VIEWS_PER_SECOND
             interval_seconds = min(wave_seconds, MAX_WAVE_ROUND_INTERVAL_SECONDS)

@@ -32,6 +32,8 @@ MAX_QUEUED_TOMBSTONES = 6_000_000
 MAX_UNFINISHED_ERASURES = 500_000
 # Further submissions share their lookups. A call to the ledger for each of thousands would stall the heartbeats.
 MAX_OPEN_LOOKUPS = 16
+# The fences of steady erasures wait for the next version in any case.
+MAX_STEADY_LOOKUPS = 1
 
 
 @dataclass(slots=True)
@@ -228,7 +230,8 @@ class ErasureAdmission:
         return lookup
 
     def _send_lookups(self) -> None:
-        while self._unsent_lookups and len(self._open_lookups) < MAX_OPEN_LOOKUPS:
+        max_count = MAX_STEADY_LOOKUPS if self._machine.dispatcher.conditions.are_erasures_steady else MAX_OPEN_LOOKUPS
+        while self._unsent_lookups and len(self._open_lookups) < max_count:
             lookup_id = next(self._lookup_ids)
             self._open_lookups[lookup_id], erasure_ids = self._unsent_lookups.popleft()
             self._commands.append(ReadFinishedErasures(lookup_id, erasure_ids))

@@ -8,7 +8,6 @@ import math
 from collections import Counter
 from collections.abc import Hashable, Iterable
 from dataclasses import dataclass, field
-from operator import attrgetter
 from typing import Any
 
 from expunge.protocol import PollVersion, is_worker_name
@@ -19,7 +18,6 @@ PREDICTOR_TIMEOUT_SECONDS = 2
 NEXT_POLL_TIMEOUT_SECONDS = 0.25
 # A model counts as lost once a predictor has refused requests for this long because it cannot read models.
 MAX_UNREADABLE_SECONDS = 10
-_get_counted_fields = attrgetter("has_lease", "applied_version", "loaded_versions", "loaded_prefetch_number", "url")
 
 
 @dataclass(slots=True)
@@ -47,6 +45,13 @@ def _add_count(counts: dict[Any, int], key: Hashable, change: int) -> None:
         del counts[key]
 
 
+def _move_count(counts: dict[Any, int], old_key: Hashable, new_key: Hashable) -> None:
+    if old_key != new_key:
+        counts[new_key] = counts.get(new_key, 0) + 1
+        if count := counts.pop(old_key) - 1:
+            counts[old_key] = count
+
+
 class PredictorRegistry:
     def __init__(self) -> None:
         self._predictors: dict[str, Predictor] = {}
@@ -67,7 +72,11 @@ class PredictorRegistry:
         elif request.number >= (old := predictor.poll).number:
             predictor.poll = request
             self._reply_times.pop(predictor_id, None)
-            if _get_counted_fields(old) != _get_counted_fields(request):
+            if old.has_lease and request.has_lease and old.url == request.url:
+                old_versions = old.applied_version, old.loaded_versions
+                _move_count(self._version_counts, old_versions, (request.applied_version, request.loaded_versions))
+                _move_count(self._prefetch_counts, old.loaded_prefetch_number, request.loaded_prefetch_number)
+            else:
                 self._count_poll(old, -1)
                 self._count_poll(request, 1)
             is_stopped = request.stop_reason or not request.has_lease

@@ -26,13 +26,15 @@ class ReplyEncoder:
     def prepare_reply(self, result: Any) -> Any:
         """Return the value that the RPC server sends for `result`."""
         if isinstance(result, BatchResult):
-            if not any(isinstance(reply, protocol.VersionUpdate) for reply in result.replies):
+            if protocol.VersionUpdate not in map(type, result.replies):
                 return self._create_batch_replies(result)
             return self._encode_once(tuple(map(id, result.replies)), result, self._create_batch_replies)
         if isinstance(result, protocol.SweepView):
             return self._encode_once(
                 id(result), result, lambda view: replace(view, incarnation=self._get_incarnation())
             )
+        if isinstance(result, protocol.IngestAttempt):
+            return replace(result, nodes=self._encode_once(id(result.nodes), result.nodes, lambda nodes: nodes))
         if isinstance(result, protocol.VersionUpdate):
             return self._encode_once(id(result), result, lambda update: update)
         return result

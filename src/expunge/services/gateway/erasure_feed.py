@@ -6,14 +6,19 @@ change: it cannot be abandoned in turn, however fast erasures arrive.
 """
 
 import asyncio
+import contextlib
 from collections.abc import Collection
 
+from expunge.control.leader.term import POLL_SECONDS
 from expunge.control.state.deltas import compute_nodes_digest
 from expunge.protocol import ErasureChanges, PollErasureChanges
 from expunge.services.leader_client import LeaderCaller
 
 # A gateway that waits for more erasures gets every change.
 MAX_NAMED_ERASURE_COUNT = 1024
+# Gateways that wait for no erasure pause between their polls, so that together they send about this many a second.
+MAX_CLUSTER_IDLE_POLL_RATE = 128
+MAX_IDLE_PAUSE_SECONDS = 1
 
 
 class ErasureFeed:
@@ -25,7 +30,8 @@ class ErasureFeed:
         self._nodes_digest = b""
         # Whether an id was added since the start of the last poll.
         self._has_new_id = False
-        # Expiring this abandons the current poll. None unless that names erasures.
+        self._idle_pause_seconds = 0.0
+        # Expiring this abandons the current poll or pause. None during a poll that names no erasures.
         self._abandonment: asyncio.Timeout | None = None
 
     def report_new_id(self) -> None:
@@ -36,6 +42,8 @@ class ErasureFeed:
 
     async def poll_changes(self) -> ErasureChanges:
         """Return the next reply. Its `nodes` are empty if they have not changed."""
+        if self._idle_pause_seconds > 0 and not self._awaited_ids:
+            await self._pause_until_new_id()
         while True:
             names_ids = not self._has_new_id and len(self._awaited_ids) <= MAX_NAMED_ERASURE_COUNT
             ids, self._has_new_id = frozenset(self._awaited_ids) if names_ids else None, False
@@ -50,5 +58,14 @@ class ErasureFeed:
                 self._abandonment = None
             if not (names_ids and self._has_new_id):
                 self._leader_term, self._cursor = changes.leader_term, changes.cursor
-                self._nodes_digest = compute_nodes_digest(changes.nodes) if changes.nodes else self._nodes_digest
+                if changes.nodes:
+                    self._nodes_digest = compute_nodes_digest(changes.nodes)
+                    interval_seconds = len(changes.nodes) / MAX_CLUSTER_IDLE_POLL_RATE
+                    self._idle_pause_seconds = min(interval_seconds - POLL_SECONDS, MAX_IDLE_PAUSE_SECONDS)
                 return changes
+
+    async def _pause_until_new_id(self) -> None:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(None) as self._abandonment:
+                await asyncio.sleep(self._idle_pause_seconds)
+        self._abandonment, self._has_new_id = None, False

@@ -12,6 +12,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from expunge.config import ProcessSettings
+from expunge.control.erasure.purge import compute_poll_pause_seconds
 from expunge.control.state.deltas import apply_view_delta, compute_list_digest
 from expunge.errors import ForbiddenError, InvalidInputError, StateChangedError, UnavailableError
 from expunge.protocol import PollSweep, Request, SweepView
@@ -211,6 +212,8 @@ class Store:
                 self._swept_position = sweep.result()
                 if self._swept_position != (view.leader_term, view.round):
                     await asyncio.sleep(_RETRY_SECONDS)
+                elif pause_seconds := compute_poll_pause_seconds(len(self._references.view.nodes)):
+                    await asyncio.sleep(pause_seconds)
 
     def _start_bucket_checks(self, directory: BucketDirectory, tasks: asyncio.TaskGroup) -> None:
         verifier = BucketVerifier(directory, self._references, self._objects, self._repairer)
