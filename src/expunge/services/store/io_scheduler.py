@@ -130,6 +130,7 @@ class IoScheduler:
         self.controller = RateController()
         self._probe_path = probe_path
         self._executors = {key: ThreadPoolExecutor(THREAD_COUNT, f"io-{key.name.lower()}") for key in IoClass}
+        self._deletion_executor = ThreadPoolExecutor(THREAD_COUNT, "io-deletion")
         self._small_write_executor = ThreadPoolExecutor(THREAD_COUNT, "io-small")
         self._small_write_count = 0
         self._has_no_burst = threading.Event()
@@ -150,9 +151,18 @@ class IoScheduler:
 
     def run(self, io_class: IoClass, function: Callable[[Pacing], Result]) -> asyncio.Future[Result]:
         """Call `function` in a thread. It must do all its bulk I/O in steps of the Pacing that it gets."""
+        return asyncio.get_running_loop().run_in_executor(
+            self._executors[io_class], function, self._create_pacing(io_class)
+        )
+
+    def run_deletion(self, function: Callable[[Pacing], Result]) -> asyncio.Future[Result]:
+        """Like `run` for the class PURGE, in other threads: a rewrite holds its shard, so it must not wait for a sweep."""
+        pacing = self._create_pacing(IoClass.PURGE)
+        return asyncio.get_running_loop().run_in_executor(self._deletion_executor, function, pacing)
+
+    def _create_pacing(self, io_class: IoClass) -> Pacing:
         step_bytes = min(MAX_STEP_BYTES, max(_MIN_STEP_BYTES, self.controller.bytes_per_second * _STEP_SECONDS))
-        pacing = Pacing(int(step_bytes), functools.partial(self._pace_step, io_class))
-        return asyncio.get_running_loop().run_in_executor(self._executors[io_class], function, pacing)
+        return Pacing(int(step_bytes), functools.partial(self._pace_step, io_class))
 
     def run_small_write(self, function: Callable[[Pacing], Result]) -> asyncio.Future[Result]:
         """Call `function` in a thread, without pacing."""
@@ -177,7 +187,7 @@ class IoScheduler:
 
     def close(self) -> None:
         self.stop_pacing()
-        for executor in (*self._executors.values(), self._small_write_executor):
+        for executor in (*self._executors.values(), self._deletion_executor, self._small_write_executor):
             executor.shutdown(wait=False, cancel_futures=True)
 
     @contextlib.contextmanager

@@ -217,7 +217,7 @@ class ObjectDisk:
 
         overlay_lock = self._overlay_locks[group]
         has_segments = ObjectKind.SEGMENT in map(get_object_kind, sizes)
-        return self.scheduler.run(IoClass.PURGE, delete_segments if has_segments else delete_paths)
+        return self.scheduler.run_deletion(delete_segments if has_segments else delete_paths)
 
     def _add_group(self, group: str) -> None:
         self._created_groups.add(group)
