@@ -1,6 +1,5 @@
 """Object access for code that runs in a worker thread."""
 
-import itertools
 from collections import deque
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import Future
@@ -98,10 +97,8 @@ def read_ahead(reads: Iterable[Future[Result]]) -> Iterator[Future[Result]]:
 
 
 def read_objects(objects: ObjectAccess, references: Iterable[ObjectReference]) -> Iterator[Data]:
-    """Yield the objects in order. Verifying one evicts the interpreter from the CPU cache, so several go in a row."""
-    reads = read_ahead(map(objects.start_get, references))
-    while results := [read.result() for read in itertools.islice(reads, READ_AHEAD_COUNT)]:
-        yield from results
+    """Yield the objects in order. A local one is read just before its use, so it is still in the CPU cache."""
+    return (read.result() for read in read_ahead(map(objects.start_get, references)))
 
 
 def read_ranges(objects: ObjectAccess, ranges: list[tuple[ObjectReference, ByteRange]]) -> list[Data]:

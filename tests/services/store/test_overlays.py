@@ -14,7 +14,9 @@ from expunge.data.objects.cleared_ranges import ObjectPatch, encode_ranges
 from expunge.formats import ObjectReference
 from expunge.services.store import overlay_files
 from expunge.services.store.object_disk import ObjectDisk
+from expunge.storage.disk import durability
 from expunge.storage.disk.durability import UNPACED
+from expunge.storage.disk.file_groups import FileGroups
 from expunge.storage.objects import overlays
 from expunge.storage.objects.files import CorruptCopyError, read_file_range
 from expunge.storage.objects.interface import compute_digest
@@ -122,6 +124,13 @@ async def test_each_purge_writes_little_and_leaves_no_erased_byte(disk: Disk, ha
     assert not list(list_files(disk.path))
 
 
+async def test_native_calls_clear_the_same_bytes(disk: Disk) -> None:
+    disk.files._file_groups.start_loading_native_calls().join()
+    await disk.write_version(1, 0, 0, 40, 3000, 5999)
+    await disk.delete_versions(0)
+    assert [path.read_bytes() for path in list_files(disk.path)] == [disk.versions[1]]
+
+
 @pytest.mark.parametrize("order", list(itertools.permutations(range(3))))
 @pytest.mark.parametrize("second_predecessor", [0, 1])
 async def test_versions_that_share_a_base_may_be_deleted_in_any_order(disk: Disk, second_predecessor, order) -> None:
@@ -222,7 +231,7 @@ async def test_power_loss_in_an_overwrite_loses_no_remaining_record(disk: Disk, 
     await disk.write_version(1, 0, *rows)
     with monkeypatch.context() as patches, pytest.raises(CrashError):
         patches.setattr(os, "pwrite", write_some_sectors)
-        patches.setattr(overlay_files, "sync_data", lose_power)
+        patches.setattr(durability, "sync_data", lose_power)
         await disk.delete_versions(0)
     assert disk.is_readable(1) and any(map(disk.holds_row, rows)) and not all(map(disk.holds_row, rows))
     assert disk.restart() == {disk.get_reference(1).key: len(disk.versions[1])}
@@ -232,13 +241,13 @@ async def test_power_loss_in_an_overwrite_loses_no_remaining_record(disk: Disk, 
 async def test_read_that_has_opened_an_overlay_survives_its_replacement(disk: Disk, monkeypatch) -> None:
     def decode_and_purge(*arguments):
         monkeypatch.undo()
-        overlay = overlays._decode_overlay(*arguments)
+        overlay = overlays._decode_overlays(*arguments)
         (disk.path / disk.get_reference(0).key).unlink()
-        overlay_files.clear_bases(str(disk.path / "shard-0"), UNPACED)
+        overlay_files.clear_bases(str(disk.path / "shard-0"), FileGroups(), UNPACED)
         return overlay
 
     await disk.write_version(1, 0, 1000)
-    monkeypatch.setattr(overlays, "_decode_overlay", decode_and_purge)
+    monkeypatch.setattr(overlays, "_decode_overlays", decode_and_purge)
     assert disk.is_readable(1) and not disk.holds_row(1000)
 
 

@@ -288,9 +288,13 @@ def _limit_to_slot_share(share: float) -> Callable[[ClusterConditions, int, int]
 
 
 def _limit_wave_rewrites(conditions: ClusterConditions, slot_count: int, running_count: int) -> float:
-    """The disks limit them. More at once would each hold a shard longer, and delay its new records."""
-    is_paused = conditions.are_erasures_steady and not conditions.are_rewrites_periodic
-    return 0 if is_paused else math.ceil(slot_count / 4) - running_count
+    """The disks limit them. More at once would each hold a shard longer, and delay its new records.
+
+    A periodic rewrite clears few records, and mostly waits for the stores, so twice as many may run.
+    """
+    if conditions.are_erasures_steady:
+        return math.ceil(slot_count / 2) - running_count if conditions.are_rewrites_periodic else 0
+    return math.ceil(slot_count / 4) - running_count
 
 
 def _limit_retrains(conditions: ClusterConditions, slot_count: int, running_count: int) -> float:

@@ -156,7 +156,7 @@ class IoScheduler:
         )
 
     def run_deletion(self, function: Callable[[Pacing], Result]) -> asyncio.Future[Result]:
-        """Like `run` for the class PURGE, in other threads: a rewrite holds its shard, so it must not wait for a sweep."""
+        """Like `run` for the class PURGE, in other threads, so that no rewrite holds its shard behind a sweep."""
         pacing = self._create_pacing(IoClass.PURGE)
         return asyncio.get_running_loop().run_in_executor(self._deletion_executor, function, pacing)
 

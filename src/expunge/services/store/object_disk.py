@@ -14,7 +14,7 @@ from expunge.data.objects.cleared_ranges import ObjectPatch
 from expunge.data.objects.object_kinds import ObjectKind, get_object_kind
 from expunge.formats import BATCH_GROUP, ObjectReference
 from expunge.services.store.io_scheduler import THREAD_COUNT, IoScheduler
-from expunge.services.store.overlay_files import apply_patch, clear_bases, write_overlays
+from expunge.services.store.overlay_files import apply_patch, clear_bases, list_shared_names, write_overlays
 from expunge.storage.disk.durability import (
     MAX_STEP_BYTES,
     SYNC_COST_BYTES,
@@ -37,7 +37,7 @@ from expunge.storage.objects.files import (
 )
 from expunge.storage.objects.interface import check_digest
 from expunge.storage.objects.io_classes import IoClass
-from expunge.storage.objects.overlays import BASE_SEPARATOR, read_overlay
+from expunge.storage.objects.overlays import BASE_SEPARATOR, read_overlays
 from expunge.storage.objects.protocol import ObjectGroup, ObjectRange
 
 logger = logging.getLogger(__name__)
@@ -90,9 +90,9 @@ class ObjectDisk:
             self._file_groups.delete_files(str(directory), dict.fromkeys(temporary_paths, 0))
             if overlay_keys:
                 self._overlay_groups.add(directory.name)
-                clear_bases(str(directory), UNPACED)
+                clear_bases(str(directory), self._file_groups, UNPACED)
                 for key in overlay_keys & sizes[directory.name].keys():
-                    overlay = read_overlay(path := f"{self.path}/{key}")
+                    overlay = read_overlays(path := f"{self.path}/{key}").get(os.path.basename(key))
                     sizes[directory.name][key] = overlay.size if overlay else os.path.getsize(path)
             self._add_group(directory.name)
         return sizes
@@ -211,9 +211,13 @@ class ObjectDisk:
 
         def delete_segments(pacing: Pacing) -> None:
             with overlay_lock:
+                has_overlays = group in self._overlay_groups and os.path.exists(directory := f"{self.path}/{group}")
+                if has_overlays:
+                    shared_paths = {f"{directory}/{name}" for name in list_shared_names(directory)}
+                    paths.update(dict.fromkeys(shared_paths.intersection(paths), 0))
                 delete_paths(pacing)
-                if group in self._overlay_groups and os.path.exists(f"{self.path}/{group}"):
-                    clear_bases(f"{self.path}/{group}", pacing)
+                if has_overlays:
+                    clear_bases(directory, self._file_groups, pacing)
 
         overlay_lock = self._overlay_locks[group]
         has_segments = ObjectKind.SEGMENT in map(get_object_kind, sizes)

@@ -22,9 +22,9 @@ from expunge.storage.disk.durability import (
     Pacing,
     get_deletion_cost,
     replace_files,
-    sync_data,
     sync_path,
 )
+from expunge.storage.disk.file_groups import FileGroups
 from expunge.storage.objects.files import get_object_path
 from expunge.storage.objects.interface import compute_digest
 from expunge.storage.objects.overlays import (
@@ -33,8 +33,9 @@ from expunge.storage.objects.overlays import (
     encode_overlays,
     get_base_path,
     open_descriptor,
+    read_bytes,
     read_object_range,
-    read_overlay,
+    read_overlays,
 )
 
 _PAGE_BYTES = 4096
@@ -83,7 +84,7 @@ def _link_base(path: str, predecessor_path: str) -> bool:
     # The predecessor may have been deleted meanwhile, and some file systems have no hard links.
     with contextlib.suppress(OSError):
         # P8: the base of an overlay holds bytes of a still older object.
-        if directory == os.path.dirname(path) and not os.path.exists(path) and not read_overlay(predecessor_path):
+        if directory == os.path.dirname(path) and not os.path.exists(path) and not read_overlays(predecessor_path):
             os.link(predecessor_path, get_base_path(path, predecessor_name))
             return True
     return False
@@ -93,6 +94,7 @@ class _Base(NamedTuple):
     path: str
     object_path: str
     ranges: bytes
+    size: int
     # The start and the end of each write.
     extents: list[list[int]]
 
@@ -101,9 +103,12 @@ class _Base(NamedTuple):
         return OPERATION_COST_BYTES + sum(max(end - start, OPERATION_COST_BYTES) for start, end in self.extents)
 
 
-def clear_bases(directory: str, pacing: Pacing) -> None:
+def clear_bases(directory: str, files: FileGroups, pacing: Pacing) -> None:
     """Durably delete the bases that have no overlay, and make each that has no predecessor the file of its object."""
-    names, has_changed, bases = set(os.listdir(directory)), False, list[_Base]()
+    with os.scandir(directory) as entries:
+        names = {entry.name: entry.inode() for entry in entries}
+    # The overlays of one write share a file. It is read once for each inode.
+    has_changed, bases, overlay_files = False, list[_Base](), dict[int, dict[str, Overlay]]()
     name_pairs = [name.partition(BASE_SEPARATOR)[::2] for name in names if BASE_SEPARATOR in name]
     # The deletions come first, because they can leave another base with a single link.
     for name, predecessor_name in sorted(name_pairs, key=lambda pair: pair[0] in names):
@@ -111,10 +116,12 @@ def clear_bases(directory: str, pacing: Pacing) -> None:
             continue
         path = f"{directory}/{name}"
         base_path, has_changed = get_base_path(path, predecessor_name), True
-        overlay, status = read_overlay(path) if name in names else None, os.stat(base_path)
+        if name in names and name not in overlay_files.get(names[name], ()):
+            overlay_files[names[name]] = read_overlays(path)
+        overlay, status = overlay_files[names[name]].get(name) if name in names else None, os.stat(base_path)
         if overlay and overlay.predecessor_name == predecessor_name:
             if status.st_nlink == 1:
-                bases.append(_Base(base_path, path, overlay.ranges, list_extents(overlay.ranges)))
+                bases.append(_Base(base_path, path, overlay.ranges, status.st_size, list_extents(overlay.ranges)))
                 continue
             replace_files({path: read_object_range(path)}, should_sync=True, pacing=pacing)
         with pacing.pace_step(get_deletion_cost(status.st_size)):
@@ -124,7 +131,7 @@ def clear_bases(directory: str, pacing: Pacing) -> None:
     for step in _split_steps(bases, pacing.step_bytes):
         with pacing.pace_step(sum(base.cost_bytes for base in step)):
             for base in step:
-                _clear_base(base)
+                _clear_base(base, files)
     for base in bases:
         os.replace(base.path, base.object_path)
     if has_changed:
@@ -156,11 +163,13 @@ def _split_steps(bases: Iterable[_Base], step_bytes: int) -> Iterator[list[_Base
         yield step
 
 
-def _clear_base(base: _Base) -> None:
-    data = read_object_range(base.path)
-    clear_ranges(data, base.ranges)
-    with open_descriptor(base.path, os.O_WRONLY) as descriptor:
-        for start, end in base.extents:
-            while unwritten := data[start:end]:
-                start += os.pwrite(descriptor, unwritten, start)
-        sync_data(descriptor)
+def _clear_base(base: _Base, files: FileGroups) -> None:
+    with open_descriptor(base.path, os.O_RDWR) as descriptor:
+        data = read_bytes(descriptor, 0, base.size)
+        clear_ranges(data, base.ranges)
+        files.overwrite_extents(descriptor, data, base.extents)
+
+
+def list_shared_names(directory: str) -> set[str]:
+    """Return the names of the predecessors, whose deletion frees no blocks."""
+    return {name.partition(BASE_SEPARATOR)[2] for name in os.listdir(directory) if BASE_SEPARATOR in name}

@@ -85,6 +85,14 @@ def write_durably(descriptor: int, data: bytes | memoryview, pacing: Pacing = UN
             sync_descriptor(descriptor)
 
 
+def overwrite_extents(descriptor: int, data: memoryview, extents: list[list[int]]) -> None:
+    """Durably write `data[start:end]` at `start`, for each of `extents`. `data` has the size of the file."""
+    for start, end in extents:
+        while unwritten := data[start:end]:
+            start += os.pwrite(descriptor, unwritten, start)
+    sync_data(descriptor)
+
+
 def delete_file_in_steps(path: str, pacing: Pacing = UNPACED) -> None:
     """Unlink `path`, then free its blocks by truncation. No process may have the file mapped."""
     descriptor = os.open(path, os.O_RDWR)

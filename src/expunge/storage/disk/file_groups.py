@@ -13,6 +13,7 @@ from expunge.storage.disk.durability import (
     UNPACED,
     Pacing,
     get_deletion_cost,
+    overwrite_extents,
     replace_files,
     sync_path,
 )
@@ -23,6 +24,7 @@ class FileGroups:
 
     def __init__(self) -> None:
         self._apply_changes: Callable[[str, Mapping[str, bytes | memoryview | None]], None] | None = None
+        self.overwrite_extents = overwrite_extents
         self._loader: threading.Thread | None = None
 
     def start_loading_native_calls(self) -> threading.Thread:
@@ -30,7 +32,8 @@ class FileGroups:
 
         def load_module() -> None:
             if sys.platform == "linux":
-                self._apply_changes = importlib.import_module("expunge.storage.disk.native_files").apply_changes
+                module = importlib.import_module("expunge.storage.disk.native_files")
+                self._apply_changes, self.overwrite_extents = module.apply_changes, module.overwrite_extents
 
         if self._loader is None:
             self._loader = threading.Thread(target=load_module, daemon=True)

@@ -1,4 +1,4 @@
-"""Writes or deletes several files of one directory in one native call, on Linux.
+"""Writes, overwrites or deletes several files of one directory in one native call, on Linux.
 
 A thread must win the GIL back after each system call that it makes from Python. In a wave that halved the number of
 objects that a store could write (journal/decisions/job-data-path.md).
@@ -25,6 +25,8 @@ _READ_FLAGS = os.O_RDONLY | os.O_CLOEXEC
 _open = types.ExternalFunction("open", int32(int64, int32, int32))
 _write = types.ExternalFunction("write", int64(int32, int64, int64))
 _fsync = types.ExternalFunction("fsync", int32(int32))
+_pwrite = types.ExternalFunction("pwrite", int64(int32, int64, int64, int64))
+_fdatasync = types.ExternalFunction("fdatasync", int32(int32))
 _close = types.ExternalFunction("close", int32(int32))
 _rename = types.ExternalFunction("rename", int32(int64, int64))
 _unlink = types.ExternalFunction("unlink", int32(int64))
@@ -73,6 +75,25 @@ def _change_files(operations: np.ndarray, directory: int) -> int:
     error_number = _get_errno() if _fsync(descriptor) else 0
     _close(descriptor)
     return error_number
+
+
+@numba.njit(int64(int32, int64, int64[:, ::1]), cache=True, nogil=True)  # type: ignore[untyped-decorator]
+def _overwrite_extents(descriptor: int, address: int, extents: np.ndarray) -> int:
+    for row in range(len(extents)):
+        start, end = extents[row]
+        while start < end:
+            written_size = _pwrite(descriptor, address + start, end - start, start)
+            if written_size < 0:
+                return int(_get_errno())
+            start += written_size
+    return int(_get_errno()) if _fdatasync(descriptor) else 0
+
+
+def overwrite_extents(descriptor: int, data: memoryview, extents: list[list[int]]) -> None:
+    """Like the function of this name in `durability.py`."""
+    bounds = np.array(extents, np.int64).reshape(-1, 2).clip(0, len(data))
+    if error_number := _overwrite_extents(descriptor, np.frombuffer(data, np.uint8).ctypes.data, bounds):
+        raise OSError(error_number, os.strerror(error_number))
 
 
 def apply_changes(directory: str, files: Mapping[str, bytes | memoryview | None]) -> None:

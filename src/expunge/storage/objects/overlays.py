@@ -51,23 +51,23 @@ def encode_overlays(overlays: dict[str, Overlay]) -> bytes:
     return b"".join([MAGIC, len(header).to_bytes(4, "little"), compute_checksum([header]), header])
 
 
-def _read_bytes(descriptor: int, offset: int, size: int, flags: int) -> memoryview:
+def read_bytes(descriptor: int, offset: int, size: int, flags: int = 0) -> memoryview:
     # A bytearray would touch each new page while holding the GIL, which stalled a store for 0.3 s on one batch.
     data = np.empty(size, np.uint8).data
     return data[: os.preadv(descriptor, [data], offset, flags)]
 
 
-def _decode_overlay(descriptor: int, prefix: memoryview, path: str, flags: int) -> Overlay | None:
-    """Return None if the file is no overlay. One with a damaged header counts as the object, and is corrupt."""
+def _decode_overlays(descriptor: int, prefix: memoryview, flags: int) -> dict[str, Overlay]:
+    """Return the overlays in a file by their names. One with a damaged header counts as the object, and is corrupt."""
     if prefix[: len(MAGIC)] != MAGIC:
-        return None
-    data = _read_bytes(descriptor, 0, os.fstat(descriptor).st_size, flags)
+        return {}
+    data = read_bytes(descriptor, 0, os.fstat(descriptor).st_size, flags)
     header_data = data[_HEADER_OFFSET:][: int.from_bytes(data[len(MAGIC) : _CHECKSUM_OFFSET], "little")]
     if compute_checksum([header_data]) != data[_CHECKSUM_OFFSET:_HEADER_OFFSET]:
-        return None
+        return {}
     header = _HEADER_DECODER.decode(header_data)
     OVERLAY_FORMAT.check_version(header.format_version, "an overlay")
-    return header.overlays.get(os.path.basename(path))
+    return header.overlays
 
 
 @contextlib.contextmanager
@@ -79,9 +79,9 @@ def open_descriptor(path: str, flags: int = os.O_RDONLY) -> Iterator[int]:
         os.close(descriptor)
 
 
-def read_overlay(path: str) -> Overlay | None:
+def read_overlays(path: str) -> dict[str, Overlay]:
     with open_descriptor(path) as descriptor:
-        return _decode_overlay(descriptor, _read_bytes(descriptor, 0, len(MAGIC), 0), path, 0)
+        return _decode_overlays(descriptor, read_bytes(descriptor, 0, len(MAGIC)), 0)
 
 
 def read_object_range(path: str, offset: int = 0, size: int | None = None, flags: int = 0) -> memoryview:
@@ -90,9 +90,9 @@ def read_object_range(path: str, offset: int = 0, size: int | None = None, flags
     `flags` are those of `os.preadv`.
     """
     with open_descriptor(path) as descriptor:
-        data = _read_bytes(descriptor, offset, os.fstat(descriptor).st_size if size is None else size, flags)
-        prefix = data if offset == 0 and len(data) >= len(MAGIC) else _read_bytes(descriptor, 0, len(MAGIC), flags)
-        if (overlay := _decode_overlay(descriptor, prefix, path, flags)) is None:
+        data = read_bytes(descriptor, offset, os.fstat(descriptor).st_size if size is None else size, flags)
+        prefix = data if offset == 0 and len(data) >= len(MAGIC) else read_bytes(descriptor, 0, len(MAGIC), flags)
+        if (overlay := _decode_overlays(descriptor, prefix, flags).get(os.path.basename(path))) is None:
             return data
         try:
             base_descriptor = os.open(get_base_path(path, overlay.predecessor_name), os.O_RDONLY)
@@ -101,7 +101,7 @@ def read_object_range(path: str, offset: int = 0, size: int | None = None, flags
                 raise
             return read_object_range(path, offset, size, flags)  # The base has replaced the overlay.
     try:
-        data = _read_bytes(base_descriptor, offset, overlay.size if size is None else size, flags)
+        data = read_bytes(base_descriptor, offset, overlay.size if size is None else size, flags)
     finally:
         os.close(base_descriptor)
     clear_ranges(data, overlay.ranges, offset)
