@@ -98,3 +98,44 @@ The job is still at more than twice its roofline. The interpreter takes 30 ms of
 
 Beside a kernel of 86 ms on the busy machine, a profile had: reading and verifying 14, the checkpoints 25, tombstones 15, and the merge of the last slice's new records 8. A job that retrains only
 the last slice takes 15 ms, of which the kernel is 5 and no other step more than 2. It was left as it is, and so was compaction during an import.
+
+## On a CPU without AVX-512
+
+The machines of the medium runs are AMD EPYC with AVX2 and 512 KiB of L2 cache, so the kernel had been tuned on the wrong CPU. There the two compress steps ran one element at a time. They now permute eight, by the table that
+already listed a byte's set bits. `experiments/job_cost.py --processes 24` on such a machine, once for each variant, with [row-wise segments](purge-in-place.md). Every variant gave the same digest.
+
+| Least / median CPU ms | Kernel | Wave job |
+|---|---|---|
+| Before | 62.5 / 75.9 | 101 / 126 |
+| **With the permutes**, in two runs | 58.7 / 66.8; 59.8 / 73.3 | 96 / 114; 100 / 123 |
+| **And each segment scanned as soon as it is verified** | 57.5 / 65.2 | 98 / 112 |
+| Not kept: prefetching the next record's rows | 65.2 / 74.6 | 100 / 124 |
+| Not kept: marking rows in the kernel, in place of the comparison | 65.2 / 77.9 | 106 / 126 |
+| Not kept: the rows in a huge page; the whole heap in huge pages | 61.4 / 70.9; 59.0 / 72.6 | 103 / 124; 95 / 123 |
+| One process alone, with the permutes | 53.3 / 54.6 | 88 / 91 |
+
+Equal code varied by 9 ms in the median, so only the first step's 3 ms of the least time is likely to be real. **Wrong guess:** that the small L2 cache would make a prefetch pay.
+
+A job there is the kernel 62 ms, reading 9, scanning the rows 7, checkpoints 12 (comparing, copying, hashing, clearing), and 35 in steps of under 1.5 ms each.
+
+### Where a medium wave's 1.5 s go
+
+`experiments/first_wave.py` with its trace, in three waves of two runs:
+
+| Part | Seconds |
+|---|---|
+| Until the first job starts | 0.09 to 0.15 |
+| Six rounds of jobs, since 128 do not divide by 24 slots | 1.20 to 1.25 |
+| From the last job's write to the recovery | 0.11 to 0.17 |
+
+A job took 144 to 156 ms of CPU, and waited another 51 ms for a core. During a wave the trainers used 20 to 23 CPU-seconds, the predictors 5, the stores 3 to 4, the other roles 2, and the load generator about 3. That is 1.1 s of all 32 CPUs.
+For 0.9 s, the trainers and stores may use 16 CPU-seconds together, or 125 ms for a shard where they take 190. The kernel is half of that. These steps remain, and **together they would not reach it**:
+
+| Not built | Estimated gain for a shard | Its cost |
+|---|---|---|
+| Train on each segment as it is read | 5 ms, measured on the reads and scans alone, and a first wave's page faults | The chain of checkpoints must start before the slices' digests are known. |
+| Hand checkpoint buffers to the store without a copy | 8 ms | A protocol of ownership, with a frozen trainer. |
+| Checkpoints and features on idle cores in the last round | 60 ms of the wave, once | Threads that compete with predictions in every other round. |
+
+A job of a wave of new accounts costs the trainer 19 ms and 35 wake-ups, and its three stores 11 ms and 100 wake-ups (`wave_cpu.py --newest-share`, on a busy Intel machine). Half of the stores' wake-ups are the waits of nine fsyncs, and the others the GIL and the thread pools.
+A store now fills, reads and clears a buffer of up to 384 KiB on its event loop, which was not timed by itself. One file for a delta segment and its manifest would save a third of the fsyncs.

@@ -1,5 +1,7 @@
 # What a purge writes
 
+[Clearing rows in place](purge-in-place.md) has since replaced this design.
+
 ## Problem
 
 A purge of 49 users from a shard of 293,000 records wrote 100 MB over three copies, and the target is 20 MB. Those users have about 160 records, or 20 KB.

@@ -1,5 +1,7 @@
 # Segment format
 
+[Row-wise segments](purge-in-place.md) have since replaced this format.
+
 ## Problem
 
 A wave retrains every shard from its first slices, so every byte of a segment is read, verified and decoded once per

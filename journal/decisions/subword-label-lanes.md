@@ -80,3 +80,28 @@ The kernel alone is 2.8 times slower, and more in a job, probably because each c
 | A checkpoint only after every few slices | Not built. It could save about a quarter of a wave, but a delta needs its predecessor, and each checkpoint would be a full one of 8 MiB. It is the next thing to try. |
 
 The kernels compile in 11 s, when a machine first meets such an ensemble. Another thread of that process then waited 6 ms at the 99th percentile, and 135 ms at most.
+
+## A second attempt at the wave
+
+The kernel alone on a busy Emerald Rapids core, as the least of 15 runs. Every state has the same digest as before.
+
+| ms for a medium shard | 1 label | 3 | 8 | 11 |
+|---|---|---|---|---|
+| Before | 47 | 106 | 137 | 271 |
+| Whole groups without masks, sums in steps of eight features, sampling without branches | 45 | 103 | 119 | 208 |
+
+The first sum of each record is now 53% of the kernel, at 3 ns for each row from the L3 cache. A prefetch into L2 after the sampling gave 112 against 114 ms, and a huge page nothing more, so neither was kept.
+A segment's label sets are now split by Arrow, where a Python loop took 8 ms of a job.
+
+With 24 jobs at once on an AMD EPYC, the tables no longer fit its L3 cache: the kernel takes 366 ms against one label's 62, and the job 536 at least against 100. Marking rows in place of the comparison gave 459 there, and so did a prefetch,
+in one run each whose medians were 605 to 716. On the Intel core marking was slower (334 against 305 ms), so it was not kept.
+
+`benchmarks/several_labels.py --shard-count 6 --texts-per-request 100 --rate 800`, on five CPUs of a busy machine, as ratios of the medians of three runs:
+
+| Eight labels over one | Target | Measured |
+|---|---|---|
+| Wave: CPU time; wall time | 2 | **3.65; 3.1** |
+| Predictor's CPU time for a request of 100 texts | 1.5 | 1.27 (540 against 424 µs) |
+
+**The wave still misses its target**, and the kernel alone is at 2.6. No layout with eight full tables can reach 2. The request of many texts was estimated too high at this rate, at which a request's fixed costs and cold caches still count.
+In a loop, a score costs 58 ns to turn into JSON, and the model 430 against 260 ns a text, so a saturated predictor's ratio is probably nearer 2. That was not measured.
