@@ -34,7 +34,7 @@ Two measurements have no target yet, and are too slow for a wave of 5 s. `erase 
 | Fleet: 5,000,000 accounts | 59 s at 160 nodes, and an election | 15 s, with none | **Missed:** 17.4 s, with none, in one run |
 | Fleet: wait of a request without a version token | 104 ms | 15 ms | Met: 12.2 ms, in one run |
 | Medium at 100 erasures a second for 15 minutes: purge p99; mean share voting | Up to 311 s; 94% (32 shards, 6 slots) | 30 s; 97% | **Missed** for the purge: 132 s, because the rewrites cannot keep up. Met for the vote: 97.8%. One run of 200 s on a busy host, with an acknowledgment p50 of 1.4 s ([entry](decisions/steady-erasures.md#at-the-medium-size)). |
-| Bytes written to purge 49 users from a production shard, all copies | 100 MB | 20 MB | Met: 5.0 MB at the device for the first purge, and a mean of 6.3 and at most 10.1 over 12 in a row. One store on ext4, times three ([entry](decisions/purge-in-place.md#bytes)). |
+| Bytes written to purge 49 users from a production shard, all copies | 100 MB | 20 MB | Met: 6.1 MB at the device for the first purge, and a mean of 8.1 and at most 13.4 over 12 in a row. One store on ext4, times three ([entry](decisions/purge-in-place.md#bytes)). |
 | Import until trained, production | 380 s (0.3.0) | 190 s | Not measured at production. The same records took 93 s at wide, which has four times the disks. A billion took 645 s, in five rounds, before an import [regrouped its records and paused by itself](decisions/bounded-import.md) |
 | Records a second on one gateway core, in Arrow bodies of 100 | 3,800 | 40,000 | Met in one run each, on a busy machine: 43,000 with 21 connections to a gateway, 66,000 with 64, and 10,500 with one ([entry](decisions/small-ingests.md)) |
 

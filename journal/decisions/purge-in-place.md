@@ -38,14 +38,18 @@ A restore from the disks reads segments without a digest, and first took rows th
 `experiments/purge_bytes.py` runs real jobs on a shard of 293,000 records, and the store's code on a journaled ext4 on a loop device. The figures are that device's, over 12 purges in a row: megabytes times three, and the writes of one copy.
 The store joins changed pages into one write if they are at most a gap apart.
 
-| Users in each purge | Before: first; mean, MB | No gap: mean MB; writes | 8 KiB | **16 KiB** | 32 KiB |
+| Users in each purge | Before: first; mean, MB | No gap: mean MB; writes | 8 KiB | 16 KiB | **32 KiB** |
 |---|---|---|---|---|---|
-| 1 | 2; 1.9 | 1.0; 37 | 1.0; 36 | **1.0; 35** | 4.7; 36 |
-| 49 (production) | 23; 40 | 4.6; 308 | 5.3; 268 | **6.3; 242** | 8.1; 219 |
-| 122 (large) | 32; 54 | 8.9; 562 | 10.8; 458 | **12.9; 406** | 18.2; 338 |
-| 390 (medium) | 67; 85 | 18.5; 1,058 | 22.7; 819 | **30.0; 648** | 47.1; 429 |
+| 1 | 2; 1.9 | 1.0; 37 | 1.0; 36 | 1.0; 35 | **4.7; 36** |
+| 49 (production) | 23; 40 | 4.6; 308 | 5.3; 268 | 6.3; 242 | **8.1; 219** |
+| 122 (large) | 32; 54 | 8.9; 562 | 10.8; 458 | 12.9; 406 | **18.2; 338** |
+| 390 (medium) | 67; 85 | 18.5; 1,058 | 22.7; 819 | 30.0; 648 | **47.1; 429** |
 
-With 16 KiB, the first purge of 49 users wrote 5.0 MB and the worst 10.1. A copy takes about 55 flushes, where the overlays took 129, and 317 discards. The 4.7 is one sample of 45 MB, which I did not explain.
-A standard volume is limited by the operations and a fast one by the bytes, and 16 KiB is between their best values. **On a standard volume the time hardly falls**: by its 3,000 operations a second, a copy needs 0.1 s for 49 users and 0.24 s for 390.
+With 32 KiB, the first purge of 49 users wrote 6.1 MB and the worst 13.4. A copy takes about 55 flushes, where the overlays took 129. The 4.7 is one sample of 45 MB, which I did not explain.
+**On a standard volume the time hardly falls**: by its 3,000 operations a second, a copy needs 0.09 s for 49 users, 0.13 s for 122 and 0.16 s for 390.
+
+I first chose 16 KiB, for fewer bytes. On `large`, one node's profiles then showed 40 and 60 s of clearing after two waves, which is about what its operations allow, and a medium purge without a gap took 39 s against 28.
+So operations cost more than bytes on both disks. On `large` the slowest node took 136 s and lacked copies. A rewrite's write then queued behind the whole sweep, in the same threads, and counted with its objects' full size
+against the store's limit. Either can make repair send whole segments to a disk that is already behind. Both are changed, but that they were the cause is a guess.
 
 With large folios, `write_bytes` in `/proc/PID/io` counts a whole folio for each overwrite, and so shows no gain.

@@ -79,7 +79,7 @@ class ObjectService:
     async def _admit_write(self, request: WriteObjects) -> str:
         if (queued_bytes := self._queued_bytes[request.io_class]) >= self._max_queued_bytes:
             raise OverloadedError(f"the disk of {self._node_name} is behind: {queued_bytes=}")
-        size = sum(reference.size for reference in request.references)
+        size = len(request.data)
         self._queued_bytes[request.io_class] += size
         try:
             await self._write_objects(request)

@@ -40,7 +40,7 @@ from expunge.storage.objects.overlays import (
 
 _PAGE_BYTES = 4096
 # Changed pages that are at most this far apart are written in one operation, with the pages between them.
-MAX_GAP_BYTES = 16 * 1024
+MAX_GAP_BYTES = 32 * 1024
 
 
 def apply_patch(objects_directory: str, reference: ObjectReference, patch: ObjectPatch) -> memoryview:
@@ -100,7 +100,7 @@ class _Base(NamedTuple):
 
     @property
     def cost_bytes(self) -> int:
-        return OPERATION_COST_BYTES + sum(max(end - start, OPERATION_COST_BYTES) for start, end in self.extents)
+        return SYNC_COST_BYTES + sum(max(end - start, OPERATION_COST_BYTES) for start, end in self.extents)
 
 
 def clear_bases(directory: str, files: FileGroups, pacing: Pacing) -> None:
