@@ -1,8 +1,8 @@
 # The transformer's training recipe, and how its shards combine
 
 The target is an average precision in 16 shards of 0.97 of one unsharded fine-tune, and above `subword`, on three public sets. The starting point, LoRA with a frozen `A` of rank 32
-under Adam, did not beat `subword` on any. **The result beats `subword` on Jigsaw, and not on Davidson or SpamAssassin** ([figures](../../docs/reference/transformer-figures.md)). It has 0.84 of a fine-tune on
-Davidson, and 0.99 on SpamAssassin. A Hugging Face fine-tune of Jigsaw takes hours on a core, so the only reference there is this model in one shard, of which it has 0.99.
+under Adam, did not beat `subword` on any. The tuned encoder beat it only on Jigsaw. **With [the blend](#the-blend), the model beats `subword` on all three** ([figures](../../docs/reference/transformer-figures.md)). It has 0.93 of a fine-tune on
+Davidson, **which misses the target**, and 1.00 on SpamAssassin. A Hugging Face fine-tune of Jigsaw takes hours on a core, so the only reference there is the encoder in one shard, of which it has 0.996.
 OffensEval was added as a fourth set, to show a task that needs meaning. It is no part of the target, and two runs on it helped to choose the rate.
 
 ## Tuning
@@ -53,9 +53,33 @@ What failed:
 
 Mean weights lose almost nothing against the mean logit, and the frozen trunk loses most of the gain. So `mean_weights` is the only aggregation that was tuned.
 
-## What would close the gap
+## The blend
 
-The blend of the last row beat `subword` in every run on every set: by about 0.02 on Davidson, and 0.003 to 0.005 on SpamAssassin, with the later recipes. It costs a microsecond. It was not built into
-the model, since it lost up to 0.02 against the transformer alone on OffensEval, and the figure would no longer say what the transformer contributes. A client can blend two ensembles' scores today.
+The last row's blend was first left out, since it lost up to 0.02 against the encoder alone on OffensEval. **That was an artifact of 4 shards:** in 16, it gains on every set. Each cell is the average precision on
+validation records, in 16 shards, for the seeds 3 to 5 (Jigsaw: 3), of `(1 - share) * encoder + share * subword`. The held-out records were scored once, afterwards, with the seeds 0 to 2.
+
+| Share | 0 | 0.25 | 0.35 | 0.5 | 0.65 | 0.8 | 1 |
+|---|---|---|---|---|---|---|---|
+| Jigsaw | 0.903 | 0.910 | 0.912 | 0.912 | 0.910 | 0.906 | 0.895 |
+| Davidson | 0.428 | 0.462 | 0.470 | 0.477 | 0.478 | 0.474 | 0.463 |
+| SpamAssassin | 0.989 | 0.992 | 0.993 | 0.994 | 0.994 | 0.994 | 0.991 |
+| OffensEval | 0.722 | 0.738 | 0.742 | 0.743 | 0.737 | 0.724 | 0.693 |
+
+A half is within 0.001 of the best everywhere, so it is the default. The two logits have similar standard deviations on each set, so they need no normalization. On held-out records the blend alone gained 0.004, 0.031, 0.008
+and 0.027, in that order. F1 at the threshold 0.5 is 0.49 on Davidson, between the encoder's 0.41 and `subword`'s 0.52, and within 0.01 of the better one or above it elsewhere. The fine-tune is not blended, and might gain too.
+
+| Design | Why, or why not |
+|---|---|
+| A client blends two ensembles | Two versions, two thresholds, and no ensemble to promote |
+| Train the encoder on `subword`'s residual | A shard sees only its own `subword`, which is much weaker than the served one. Not tried |
+| Learn the share in each shard | The same mismatch, and the table leaves at most 0.001 to gain |
+| A fusion of its own, with `count_weighted`'s integers beside the mean | Validation, probes and conformance would each need a second case |
+| **Export `subword`'s terms as weights** | `count_weighted` needs only their means, but for the 1 that smooths its log-odds. It costs 2 MB in a model and 4 MB in a sum for each label, about eight times and twice those of `subword` |
+
+What did not close Davidson's remaining gap, on the same validation records:
+
+- **Scaling the mean difference** by 1.5 and 2.2 does have a pattern in 16 shards: the encoder alone gains 0.011 and 0.017 on Davidson, and 0.012 and 0.005 on OffensEval. In the blend that shrinks to at most 0.004,
+  SpamAssassin loses up to 0.002, and the factor would have to depend on the shard count. It was left out.
+- **Four passes in place of two** gave 0.342 against 0.350, with one seed.
 
 Not tried: adapters for the word embeddings, merged by their counts; pooling by a maximum; and shards above 7,000 records, which is the size that the model is meant for.
