@@ -42,11 +42,14 @@ That is 0.2 ms for each of the 100,000 ranges saved, or 2,800 CPU-seconds at `la
 | React to a store's `disk_full` | Live records are refused by then too, third copies are missing, and the status raises an alert. It remains as one retry, for a report that comes late. |
 | **A store reports that it is nearly out of room, and the leader pauses the import** | Chosen. |
 
-A store reports this once its batches have 8/9 of their room. While most stores do, the leader marks all batches for rewrite jobs, which have the first rank and no limit, and refuses bulk attempts. A gateway keeps the
+A store reports this once its batches take a third of its room. While most stores do, the leader marks all batches for rewrite jobs, which have the first rank and no limit, and refuses bulk attempts. A gateway keeps the
 body for 15 s before its 429, which the SDK follows for as long as it takes. Rewrites, and not train jobs, so that a slow model does not train between the rounds. One small disk pauses nothing, because writes go to the next node.
 
-Bulk batches also no longer count toward the 1,024 from which the older half is compacted. So `production` should compact nothing before it trains, and `large` on 24 GB once, near its end. **Neither has run on separate machines.**
+Bulk batches also no longer count toward the 1,024 from which the older half is compacted. `large` then took **231 s in place of 645**, in one run on 48 machines without pacing.
 `tests/cluster/test_import_space.py` imports 123 MB into room for 74 MB of batches.
+
+**Wrong guess:** that a store could report at 8/9 of the batches that it accepts. A compaction first writes the segments, while the batches and their reserve remain. So in that run 25 nodes had `disk_full` for 40 s, and would have refused
+live records. The report now comes early enough for both. On 24 GB that is at 7 GB of batches, so `large` still needs one compaction before its training, and `production` now needs one too. This threshold has not run on separate machines.
 
 ## Jobs that failed on closed connections
 

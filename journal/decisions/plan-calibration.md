@@ -21,9 +21,10 @@ It also took minutes, because it simulated an hour of 175 jobs a second. The tar
 | `medium`, 4 nodes | Not run; 1.65-1.76; 1.54-1.72 | Under 1 | Under 1; 2.0; 2.0 |
 | `production`, 16 nodes, an older release | 2.8-3.4; 4.7-5.2; 4.0-4.3 | Not run | 2.4; 4.5; 4.6 |
 | `wide`, 63 nodes | 4.2; 4.5; 5.4 | Under 1; 1.1; 1.1 | 4.1; **5.9**; 5.9 |
-| `large`, 48 nodes | **17.0 and 22.5**; not run; not run | Under 1; 1.3; 1.4 | 4.2; 6.2; 6.3 |
+| `large`, 48 nodes | 4.6; 7.3; 7.3 | Under 1; 1.3; 1.4 | 4.2; 6.2; 6.3 |
 
-The bold figures miss 25%. Both runs of `large` had defects that [have since been changed](shard-tombstones.md), and the later one had hosts that took a third of the CPU time. `plan` knows neither.
+The bold figure misses 25%. **`large` is the test:** its prediction was committed before that run, and is 8 to 15% early. Two earlier runs took 17.0 and 22.5 s, with defects that [have since been changed](shard-tombstones.md),
+and in one of them on hosts that took a third of the CPU time. `plan` knows neither. It states no time for a purge, which took 136 s there.
 
 | Size | Measured | Before | After |
 |---|---|---|---|

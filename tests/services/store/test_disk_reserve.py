@@ -80,4 +80,7 @@ async def test_store_asks_for_compaction_before_it_refuses_batches(cluster, obje
         await objects.put(f"batches/1-batch-{batch_count}", OBJECT_DATA)
         batch_count += 1
     assert batch_count >= 12
-    assert await write_until_full(objects, "batches/2-batch") >= 2
+    # The compaction writes about as much again before any batch is deleted, and live records are still accepted.
+    for shard_index in range(batch_count):
+        await objects.put(f"shard-{shard_index}/2-segment", OBJECT_DATA)
+    assert await write_until_full(objects, "batches/3-batch", 1) == 1

@@ -42,7 +42,7 @@ logger = logging.getLogger(__name__)
 INVALID_SIZE = -1
 # Batches alone never take the free space below the reserve, so a disk counts as full slightly above it.
 _SMALL_BATCH_BYTES = 1024**2
-# An import pauses with at least this much room left, for its requests in progress and for live records.
+# An import pauses up to this much earlier, for its requests in progress and for live records.
 _IMPORT_MARGIN_BYTES = 512 * 1024**2
 # The writes of an erasure or a restore may use all of the reserve except the reserve divided by this.
 _MIN_RESERVE_DIVISOR = 16
@@ -136,9 +136,13 @@ class ObjectDirectory:
         return not self._has_room_for_batch(_SMALL_BATCH_BYTES)
 
     def needs_compaction(self) -> bool:
-        """Return whether the batches have taken nearly all of their room, of which their compaction frees much."""
+        """Return whether more batches would leave too little room for their own compaction.
+
+        That writes about as much as they take before any is deleted, and live batches must still be accepted then.
+        A new batch counts twice, once for its compaction, so half of their size is that room.
+        """
         batch_bytes = self._group_bytes[BATCH_GROUP]
-        margin_bytes = max(batch_bytes // 8, min(batch_bytes, _IMPORT_MARGIN_BYTES))
+        margin_bytes = batch_bytes // 2 + min(batch_bytes // 4, _IMPORT_MARGIN_BYTES)
         return batch_bytes > 0 and not self._has_room_for_batch(margin_bytes)
 
     def _has_room_for_batch(self, size: int) -> bool:
