@@ -31,4 +31,4 @@ and in one of them on hosts that took a third of the CPU time. `plan` knows neit
 | Checkpoints of a shard of `large`, MB | 18.1 | 28.1 | 22.6, from the job's own encoder |
 | A node of `large`, GB | 9, with segments that were a tenth smaller | 16.4 | 11.2, since a fast model's checkpoints have one copy |
 
-The bytes of a purge now follow [the rows that it clears](purge-in-place.md). They have not been compared with a cluster's disks. The lowest vote is 81% wherever the scheduler may fence early, and `wide` kept 99.6%.
+A purge counts 14 kB for each erased record and copy, which is within 16% of [the three measured sizes](purge-in-place.md#bytes) to which it is fitted. The lowest vote is 81% wherever the scheduler may fence early, and `wide` kept 99.6%.

@@ -16,10 +16,9 @@ from expunge.training.jobs import compute_durable_slice_seconds
 
 # The private memory of a trainer after a wave at full size (docs/reference/serving-performance.md).
 TRAINER_PROCESS_BYTES = 800 * 1024**2
-# A purge writes one page for each erased record, and these for each slice that had one: for its overlay, its user
-# filter and the file system's journal (journal/decisions/purge-in-place.md).
-PAGE_BYTES = 4096
-PURGE_PAGES_PER_SLICE = 6
+# What a purge writes to each copy for an erased record: its page, the gaps between pages, and the file system's journal
+# (journal/decisions/purge-in-place.md).
+PURGED_RECORD_BYTES = 14_000
 
 
 def plan_resources(workload: Workload, layout: Layout, record_bytes: int, model_bytes: ModelBytes) -> ResourcePlan:
@@ -33,8 +32,8 @@ def plan_resources(workload: Workload, layout: Layout, record_bytes: int, model_
     replicated_bytes = weight_bytes + (checkpoint_bytes if is_slow else 0)
     buffered_bytes = 0 if is_slow else checkpoint_bytes
     erased_count = workload.record_count * min(1, workload.wave_size / workload.user_count)
-    page_count = erased_count + PURGE_PAGES_PER_SLICE * min(erased_count, shard_count * layout.slice_count)
-    written_bytes = REPLICA_COUNT * (min(segment_bytes, PAGE_BYTES * page_count) + replicated_bytes) + buffered_bytes
+    purged_bytes = min(segment_bytes, PURGED_RECORD_BYTES * erased_count)
+    written_bytes = REPLICA_COUNT * (purged_bytes + replicated_bytes) + buffered_bytes
     retrain_seconds = workload.training_seconds / min(layout.slot_count, shard_count)
     ingest_interval_seconds = min(get_ingest_interval_seconds(shard_count), SUMMED_INGEST_INTERVAL_SECONDS)
     job_rate = min(workload.records_per_second, shard_count / ingest_interval_seconds, MAX_INGEST_JOBS_PER_SECOND)
