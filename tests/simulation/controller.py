@@ -155,7 +155,7 @@ class Term:
             self._tick_timer = None
 
     async def _send_ticks(self):
-        """The real driver sends an idle Tick every 20 ms. One for each heartbeat keeps a seed cheap."""
+        """The real driver sends a Tick every 20 to 100 ms. One for each heartbeat keeps a seed cheap."""
         while self._process.term is self:
             self._tick_timer = self._process.sleep(HEARTBEAT_SECONDS)
             await self._tick_timer

@@ -49,6 +49,7 @@ class ForkedProcess:
     async def _watch_exit(self, status: asyncio.StreamReader, writers: ExitStack) -> int:
         """A server that is dead or frozen reports no status, and an exit then counts as a kill."""
         with writers:
+            await self._wait_for_exit_notification()
             while self.returncode is None:
                 has_exited = self._has_exited()
                 with suppress(TimeoutError):
@@ -60,6 +61,16 @@ class ForkedProcess:
                 if self.returncode is None and has_exited:
                     self.returncode = -signal.SIGKILL
         return self.returncode
+
+    async def _wait_for_exit_notification(self) -> None:
+        """Return at once on a system without process descriptors, where the caller polls."""
+        if sys.platform == "linux" and hasattr(os, "pidfd_open"):
+            with suppress(OSError), ExitStack() as resources:
+                descriptor, loop, has_exited = os.pidfd_open(self.pid), asyncio.get_running_loop(), asyncio.Event()
+                resources.callback(os.close, descriptor)
+                loop.add_reader(descriptor, has_exited.set)
+                resources.callback(loop.remove_reader, descriptor)
+                await has_exited.wait()
 
     def _has_exited(self) -> bool:
         with suppress(psutil.NoSuchProcess):

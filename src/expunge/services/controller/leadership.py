@@ -194,9 +194,11 @@ class Leadership:
             return
         clock = events.ClockReading(time.monotonic(), time.time())
         for command in self.leader.handle_event(event, clock):
+            if isinstance(command, events.SendReply):
+                self._send_reply(command)
+                continue
+            self._ticks.record_activity()
             match command:
-                case events.SendReply():
-                    self._send_reply(command)
                 case events.Commit():
                     self._start_task(self._commit_changes(command))
                 case events.StepDown():

@@ -23,6 +23,8 @@ TAKEOVER_SECONDS = 2
 PRELOAD_SECONDS = 0.6
 POLL_SECONDS = 0.2
 LOG_READ_INTERVAL_SECONDS = 1
+# A collection traverses this many objects in a few milliseconds.
+MAX_YOUNG_OBJECT_COUNT = 30_000
 
 
 class Standby:
@@ -110,9 +112,11 @@ class Standby:
         try:
             return self._loader.create_state(time.monotonic(), time.time())
         finally:
-            # These two calls move the objects to the oldest generation without a traversal.
-            gc.freeze()
-            gc.unfreeze()
+            # These two calls move the objects to the oldest generation without a traversal. They also move those that
+            # the fork server froze, whose next collection takes 0.25 s and copies their pages, so a small state stays.
+            if gc.get_count()[0] > MAX_YOUNG_OBJECT_COUNT:
+                gc.freeze()
+                gc.unfreeze()
             gc.enable()
 
     async def _read_log(self, position: Position) -> None:

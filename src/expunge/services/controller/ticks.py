@@ -12,8 +12,12 @@ from collections.abc import Callable
 from expunge.control.leader.term import Leader
 from expunge.services.pacing import Pacer
 
-# The longest time between two iterations.
+# The longest time between two iterations, unless the leader is idle.
 TICK_SECONDS = 0.02
+# A leader is idle once it has issued only replies for IDLE_SECONDS, and no erasure awaits its acknowledgment. A request
+# still starts an iteration at once, so the longer interval delays only timeouts (journal/decisions/ci-duration.md).
+IDLE_SECONDS = 0.5
+IDLE_TICK_SECONDS = 0.1
 BURST_COUNT = 32
 # For each node, the interval of the iterations that an acknowledgment waits for, and that of all others.
 URGENT_INTERVAL_SECONDS_PER_NODE = 50e-6
@@ -32,6 +36,7 @@ class TickScheduler:
         # Whether the next iteration has a token of each kind.
         self._is_urgent = self._is_requested = False
         self._iteration_time = math.inf
+        self._activity_time = time.monotonic()
         self._iteration_timer: asyncio.Handle | None = None
         self._serving_timer: asyncio.Handle | None = None
 
@@ -41,6 +46,11 @@ class TickScheduler:
     def stop_ticks(self) -> None:
         for timer in filter(None, (self._iteration_timer, self._serving_timer)):
             timer.cancel()
+
+    def record_activity(self) -> None:
+        """Call this for each command that is not a reply."""
+        self._activity_time = time.monotonic()
+        self._set_iteration_timer(TICK_SECONDS)
 
     def schedule_ticks(self) -> None:
         """Call this after each event."""
@@ -78,8 +88,12 @@ class TickScheduler:
     def _start_iteration(self) -> None:
         self._is_urgent = self._is_requested = False
         self._iteration_time, self._iteration_timer = math.inf, None
-        self._set_iteration_timer(TICK_SECONDS)
+        self._set_iteration_timer(IDLE_TICK_SECONDS if self._is_idle() else TICK_SECONDS)
         self._send_tick(True)
+
+    def _is_idle(self) -> bool:
+        is_recently_active = time.monotonic() < self._activity_time + IDLE_SECONDS
+        return not (is_recently_active or self._leader.is_committing or self._leader.machine.erasures.unacknowledged)
 
     def _answer_serving_polls(self) -> None:
         self._serving_timer = None
