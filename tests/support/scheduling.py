@@ -1,7 +1,7 @@
 """A pytest plug-in that starts the longest tests first, so that parallel workers finish at about the same time.
 
-`scripts/test --record-durations` rewrites tests/durations.json. A stale file changes only the order of the tests.
-It lists every test file, so that the tests of a new one start early.
+`scripts/test --record-durations` updates tests/durations.json for the test files that ran. A stale file changes only
+the order of the tests. It lists every test file, so that the tests of a new one start early.
 """
 
 import json
@@ -31,7 +31,7 @@ def estimate_seconds(item: pytest.Item, file_durations: dict[str, dict[str, int]
 
 
 def pytest_addoption(parser: pytest.Parser) -> None:
-    parser.addoption("--record-durations", action="store_true", help=f"rewrite tests/{DURATIONS_PATH.name}")
+    parser.addoption("--record-durations", action="store_true", help=f"update tests/{DURATIONS_PATH.name}")
 
 
 @pytest.hookimpl(trylast=True)
@@ -62,4 +62,6 @@ def pytest_terminal_summary(terminalreporter: pytest.TerminalReporter, config: p
         path: {name: round(seconds) for name, seconds in tests.items() if seconds >= MIN_RECORDED_SECONDS}
         for path, tests in durations.items()
     }
+    previous = json.loads(DURATIONS_PATH.read_text())
+    recorded = {path: tests for path, tests in previous.items() if (config.rootpath / path).exists()} | recorded
     DURATIONS_PATH.write_text(json.dumps(recorded, indent=2, sort_keys=True) + "\n")
