@@ -7,7 +7,6 @@ any one peer may lack them, so it first merges as many peers as `control/quorum/
 import asyncio
 import contextlib
 import logging
-import random
 import time
 from collections.abc import Callable
 from functools import partial
@@ -246,7 +245,7 @@ class LedgerNode:
             other_cursors = (database.get_position(), *database.peer_cursors.values())
             request = ListChanges(database.peer_cursors.get(peer.name, ChangeCursor()), other_cursors)
             changes = await self._call_peer(peer, request)
-            keys = await self._find_uncopied_keys(changes.headers)
+            keys = await self._find_uncopied_keys(peer, changes.headers)
             while keys:
                 page = await self._call_peer(peer, CopyItems(keys))
                 self._call_database(self._write_intact_items, page.items)
@@ -255,13 +254,15 @@ class LedgerNode:
             if not changes.is_truncated:
                 return replace(changes, headers=[])
 
-    async def _find_uncopied_keys(self, headers: list[ItemHeader]) -> list[str]:
+    async def _find_uncopied_keys(self, peer: NodeConfig, headers: list[ItemHeader]) -> list[str]:
         """A missing entry is usually on its way from the leader, and a copy of a large one would delay the next."""
         keys = self._call_database(self._database.find_missing_keys, headers)
         if not self._is_caught_up.is_set() or not any(key.startswith(ENTRY_PREFIX) for key in keys):
             return keys
         # The peers' tasks wait for different times, so that only the first copies it.
-        await asyncio.sleep(_ENTRY_COPY_DELAY_SECONDS * random.uniform(1, 2))
+        members = self._view.get_quorum().members
+        peer_rank = sum(node.name < peer.name for node in members)
+        await asyncio.sleep(_ENTRY_COPY_DELAY_SECONDS * (1 + peer_rank / len(members)))
         return self._call_database(self._database.find_missing_keys, headers)
 
     def _list_changes(self, request: ListChanges) -> ChangePage:
