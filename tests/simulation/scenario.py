@@ -2,6 +2,8 @@
 
 import contextlib
 import math
+import random
+from functools import partial
 from types import SimpleNamespace
 from unittest import mock
 
@@ -49,6 +51,9 @@ SCALED_CONSTANTS = [
 def run_seed(seed):
     """Return the settled Cluster, or raise an error with a note that names `seed`."""
     world = World(seed)
+    # The product draws its jitter from the global generator.
+    world.cleanups.append(partial(random.setstate, random.getstate()))
+    random.seed(f"product {seed}")
     clock = SimpleNamespace(monotonic=lambda: world.current_process.read_clock())
     event_loop = SimpleNamespace(sleep=lambda seconds: world.current_process.sleep(seconds))
     replacements = [*SCALED_CONSTANTS, (commit_log, "time", clock), (commit_log, "asyncio", event_loop)]
