@@ -67,3 +67,8 @@ The ledger was no longer overloaded, and there was no election. But 500,000 new 
 - The slow admission spread the wave, so a shard trained 1.5 times.
 - The leader's thread was saturated: a quarter for encoding and sending, and a tenth for the status.
 - The import of 200 million records took 100 s.
+
+## The fourth run
+
+**The question, written before it:** a node now reads tombstones over warm connections, the admission moves half the bytes, the leader needs about half the CPU time for a job, a wave ends with one sum, and an
+import paces itself. Does a billion records now import in one round, and does the whole profile pass its checks? With 22 drivers, each has 11,000 predictions a second to send, where it had 18,000.
