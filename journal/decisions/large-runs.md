@@ -72,3 +72,28 @@ The ledger was no longer overloaded, and there was no election. But 500,000 new 
 
 **The question, written before it:** a node now reads tombstones over warm connections, the admission moves half the bytes, the leader needs about half the CPU time for a job, a wave ends with one sum, and an
 import paces itself. Does a billion records now import in one round, and does the whole profile pass its checks? With 22 drivers, each has 11,000 predictions a second to send, where it had 18,000.
+
+68f70ed6, 180 core-hours with the second part below. The hosts took 2 to 25% of the CPU time, less than in the third run, so the gain over that one is not the changes' alone. **The run was complete, and failed one check:** 106 of
+110 million predictions took over 1 s, at most 1.3 s, and none failed. A hundred were one driver's, within nine seconds. The other six came in groups at the same instants on several drivers, as if a
+request and its one hedge had both met a stalled machine; that is not traced. Recall stayed above 99%, the scores equalled independent training, and all 4,096 audits matched.
+
+The billion records were imported and trained in one round, in 231 s. For about 40 s of it, half of the nodes reported `disk_full`.
+
+| 500,000 accounts | New | Adjacent | Uniform |
+|---|---|---|---|
+| **Recovery**, s | 4.6 | **7.3** | **7.3** |
+| Purged, s | 14 | 64 | 136 |
+| Fewest voters | 4,092 | 4,087 | 4,084 |
+| One erasure acknowledged, p50, s: before the wave; in it | 0.35; 1.18 | 0.71; 1.30 | 0.74; 1.53 |
+| Mean ms of the wave: ledger; enforcement; commit; load; leases; report | 382; 2,968; 153; 513; 125; 231 | 763; 4,670; 372; 602; 352; 255 | 320; 4,431; 440; 1,231; 366; 240 |
+| The same, for the last job: slot; job; publication; serving | 1,591; 509; 868; 716 | 4,136; 140; 395; 1,042 | 3,690; 711; 30; 1,756 |
+| Prediction p99 in the wave, ms | 111 | 207 | 210 |
+
+Ingest to vote took 26 to 29 s at p99.
+
+**Against the roofline of 2.7 s** there are two gaps. The jobs run for 4.4 s, during which one sampled node was 56% busy and its eight trainers used 12 CPU-seconds, so the slots wait for about half of the time. The leader's process
+used 78% of a core over those 6 s. And 2.2 to 2.9 s pass between the last job and the report. The uniform wave's purge made several disks slow, and etcd changed its leader during it.
+
+**The leader's machine lost in a uniform wave: 11.9 s.** I reused the cluster for this, with another seed for new accounts to erase. The machine was cut off between 1.8 and 3.7 s into the wave and then killed, and the next
+leader began at 4.0 s. No prediction failed or was late, and the scores and all audits matched. It is no valid result, because the seed also changes the generated data. The expected record count was therefore wrong, by the 700,766 records that the first part had added
+and by 35,000 more. Recall was reported at 45% of its reference. The messages were of spam campaigns that the model had never seen, so I expect that, but I did not confirm it.
