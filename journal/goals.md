@@ -42,11 +42,11 @@ Two measurements have no target yet, and are too slow for a wave of 5 s. `erase 
 
 | Measure | Released, as a plug-in | Target | Now |
 |---|---|---|---|
-| Cost of a prediction, over one unsharded model in the same runtime | 16 | 1.1 | **Missed**: 1.19 in requests of 32 texts, and 1.33 for one text. One run, in CPU time, with HTTP and leases ([entry](decisions/neural-wave.md)) |
+| Cost of a prediction, over one unsharded model in the same runtime | 16 | 1.1 | **Missed**: 1.11 to 1.18 in requests of 32 texts, 1.13 to 1.19 from 32 callers, and 1.16 to 1.54 for a lone text. Three runs, in CPU time, with HTTP and leases ([entry](decisions/neural-wave.md)) |
 | Predictions a second on a core, over Hugging Face's pipeline | About 0.06 | 2 | Met: 3.3 with one text a call, and 4.1 in batches, over the pipeline's best; 1.7 to 2.1 over ONNX Runtime's int8. CPU time, without HTTP ([figures](../docs/reference/transformer-figures.md)) |
-| Wave recovery, over the same training in a plain process pool | 1.2 (an import) | 1.1 | **Missed**: 1.40 at 22,000 records, in one wave of three nodes on three CPUs of a busy machine. The training processes alone take 1.09 of the pool's CPU time ([entry](decisions/neural-wave.md)) |
-| Wave recovery, over a plain Hugging Face and PEFT retrain of those shards on the same cores, at equal accuracy | Not measured | 0.5 | Not measured as a wave. The training alone takes 0.13 of a plain loop's CPU time, and 0.29 of a tuned one's, for equal passes. Accuracy was compared only on OffensEval: 0.748 against PEFT's 0.656, untuned, one seed |
-| Average precision in 16 shards, over one unsharded fine-tune, on three public sets and three seeds | Not measured | 0.97, and above `subword` | **Missed** on two sets. Over `subword`: Jigsaw 1.021, Davidson 0.969, SpamAssassin 0.994. Over a fine-tune, with one seed: Davidson 0.84, SpamAssassin 0.99; Jigsaw 0.99, but over this model in one shard ([entry](decisions/transformer-accuracy.md)) |
+| Wave recovery, over the same training in a plain process pool | 1.2 (an import) | 1.1 | **Missed**: 1.20, 1.18 and, with a disturbed pool, 0.80 at 150,000 records in 30 slots of 32 idle cores; those runs were cut off before their checks. 1.07 at 22,000 records in 3 slots of 4 CPUs, in one checked run, and 1.40 without the spare CPU ([entry](decisions/neural-wave.md)) |
+| Wave recovery, over a plain Hugging Face and PEFT retrain of those shards on the same cores, at equal accuracy | Not measured | 0.5 | Met: at most 0.22, in one run at 22,000 records. PEFT's one untuned epoch was less accurate (0.144 against 0.445), and more would take longer ([entry](decisions/neural-wave.md#against-peft)) |
+| Average precision in 16 shards, over one unsharded fine-tune, on three public sets and three seeds | Not measured | 0.97, and above `subword` | Met over `subword`: Jigsaw 1.025, Davidson 1.049, SpamAssassin 1.003. **Missed** over a fine-tune on Davidson: 0.93. SpamAssassin has 1.00 of one seed's. Jigsaw has no fine-tune, and 0.996 of the encoder in one shard ([entry](decisions/transformer-accuracy.md)) |
 | A fused model of 300 MB: peak memory of a reducer or predictor | 7.7 GB and rising | 2 GB | Predictor 1.83 GB and reducer 1.19 GB on one node; three reducers alone 1.38 GB, and 1.96 GB with one killed ([method](decisions/large-fused-models.md)) |
 | Eight labels with `subword`, over one: wave; prediction | Eight clusters | 2; 1.5 | **Missed** for the wave: 3.1 to 3.9 in CPU time, on six shards of `medium` without load. `index_bits = 16` gives 2.0, but loses 3.5% of the average precision. Met for a request of one text: about 1.1 ([entry](decisions/subword-label-lanes.md)) |
 | On one H200: the share of its bf16 peak in training | Not measured | 20%, with identical bits in two runs | Not measured: no GPU was available. The trainer has run only in Triton's interpreter ([entry](decisions/transformer-arithmetic.md#the-gpu)) |
