@@ -42,7 +42,7 @@ async def test_time_without_a_leader_counts_towards_the_deadline(settings):
 
     leader = LeaderClient(SimpleNamespace(call=call_controller), settings)
     ensemble, catalog = settings.config.ensemble, create_default_catalog(settings.config.get_specification())
-    context = SimpleNamespace(leader=leader, tombstone_key=bytes(32), ensemble=ensemble, catalog=catalog)
+    context = SimpleNamespace(leader=leader, tombstone_key=bytes(32), ensemble=ensemble, catalog=catalog, nodes=[])
     service = ErasureService(context)
     async with asyncio.TaskGroup() as tasks:
         submissions = tasks.create_task(service.submissions.process_groups())

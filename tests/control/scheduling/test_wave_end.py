@@ -51,6 +51,18 @@ def test_wave_that_ends_within_one_load_gets_no_further_group_for_a_bounded_time
     assert predictor.load_models() == 5
 
 
+def test_last_models_that_exceed_one_iteration_are_committed_in_whole_groups(monkeypatch):
+    driver, predictor, _ = start_slowly_loaded_wave(8)
+    monkeypatch.setattr(publication, "MAX_ITERATION_CHANGES", 10)
+    driver.advance_time(LOAD_SECONDS)
+    finish_jobs_together(driver, range(2, 5))
+    assert set(predictor.receive_update().announced_voters) == {2, 3, 4}
+    finish_jobs_together(driver, range(5, 8))
+    assert set(driver.machine.erasures.untrained_shards) == {5, 6, 7}
+    driver.run_iteration()
+    assert not driver.machine.erasures.untrained_shards
+
+
 def test_large_last_group_is_announced_and_then_committed_without_its_load(monkeypatch):
     monkeypatch.setattr(publication, "MIN_OVERLAPPED_GROUP_SIZE", 4)
     driver, _, _ = start_slowly_loaded_wave(8)

@@ -458,14 +458,14 @@ class TrainerPool:
 
     def estimate_job_seconds(self, shard: Shard) -> float:
         """Return the expected duration of an erasure job. The median includes the reads, the writes and the load."""
-        return max(self._compute_median_job_seconds(), shard.full_training_seconds)
+        return max(self.compute_median_job_seconds(), shard.full_training_seconds)
 
     def list_late_attempts(self, now: float) -> list[tuple[Attempt, Shard]]:
         """Return the short train jobs that would be late if they were expected to take the median duration."""
-        start_time = now - get_late_job_seconds(self._compute_median_job_seconds())
+        start_time = now - get_late_job_seconds(self.compute_median_job_seconds())
         return list_earlier_attempts(self.attempts.short_train_jobs, start_time)
 
-    def _compute_median_job_seconds(self) -> float:
+    def compute_median_job_seconds(self) -> float:
         if self._median_job_seconds is None:
             self._median_job_seconds = statistics.median(self._job_durations)
         return self._median_job_seconds

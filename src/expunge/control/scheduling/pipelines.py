@@ -9,7 +9,7 @@ from expunge.catalog import is_plug_in
 from expunge.control import scheduler
 from expunge.control.nodes.trainers import SlotKind, TrainerPool
 from expunge.control.state.entities import Attempt, Shard
-from expunge.protocol import Job
+from expunge.protocol import MAX_ENDING_JOBS, Job
 
 
 class JobPipelines:
@@ -54,6 +54,11 @@ class JobPipelines:
         # Even at half of the others' speed, it should finish its jobs before they have emptied the queue. That counts
         # for less if the jobs together compute for less time than it takes to replace one.
         is_brief = job_count * self._slice_share * shard.full_training_seconds < scheduler.DISPATCH_SECONDS / 2
+        if not is_brief and job_count < MAX_ENDING_JOBS // 2:
+            # In a busy cluster, the commits and the reads and writes between two jobs take longer than several jobs.
+            compute_seconds = self._slice_share * shard.full_training_seconds
+            idle_seconds = self._trainers.compute_median_job_seconds() - compute_seconds
+            is_brief = idle_seconds > max(scheduler.DISPATCH_SECONDS, job_count * compute_seconds)
         round_count = waiting_count / len(self._trainers.trainers)
         if scheduler.is_shorter_than_dispatch(shard) or round_count >= (job_count / 2 if is_brief else 2 * job_count):
             self._trainers.release_slot_early(attempt)

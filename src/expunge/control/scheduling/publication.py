@@ -145,13 +145,21 @@ class ModelPublisher:
         finished, announced = self._attempts.finished, self._attempts.announced
         if not all(_is_summed(shard.attempt) for shard in self._conditions.wave_shards):
             return
-        if len(finished) >= MIN_OVERLAPPED_GROUP_SIZE:
+        if self._has_announced_group() and not self._fits_one_version(self._attempts.count_results()):
+            # The version of this group needs no further sum, unlike one that ends wherever the iteration is full.
+            self._publish_models(list(announced.items()), now, unix_time)
+        elif len(finished) >= MIN_OVERLAPPED_GROUP_SIZE:
             self._announce_group([*announced, *finished], now)
         else:
             attempts = [
                 (attempt, shard) for attempt, shard in finished.items() if shard in self._conditions.wave_shards
             ]
             self._publish_models([*announced.items(), *attempts], now, unix_time)
+
+    def _fits_one_version(self, model_count: int) -> bool:
+        """A model changes its shard, and adds a result to each erasure. One shard of the wave is taken as typical."""
+        shard = next(iter(self._erasures.untrained_shards.values()), None)
+        return shard is None or model_count * (1 + len(shard.untrained)) <= MAX_ITERATION_CHANGES
 
     def _publish_loaded_models(self, now: float, unix_time: float) -> None:
         if not (announced := self._attempts.announced):
@@ -245,7 +253,9 @@ class ModelPublisher:
             return False
         finished_count = len(self._attempts.urgent)
         is_end_near = (wave_count - finished_count) * elapsed_seconds < finished_count * load_seconds
-        return is_end_near and elapsed_seconds < MAX_HELD_LOAD_COUNT * load_seconds
+        return (
+            is_end_near and elapsed_seconds < MAX_HELD_LOAD_COUNT * load_seconds and self._fits_one_version(wave_count)
+        )
 
     def _has_finished_retrain(self) -> bool:
         return any(_serves_erasure(shard, attempt) for attempt, shard in self._attempts.urgent.items())

@@ -38,6 +38,8 @@ MAX_CHANGED_TO_SUM_BYTES_RATIO = 2
 # The changed models must arrive within this time, plus that of their bytes at this rate.
 CHANGE_TIMEOUT_SECONDS = 1
 MIN_CHANGED_BYTES_PER_SECOND = 5e6
+# A load waits for the sum in progress that it derives from for that time for each row of reducers, up to this many.
+MAX_WAITED_ROW_COUNT = 3
 MAX_CONCURRENT_PIECE_COUNT = 8
 # Above this size, one sum is loaded at a time, and only the last ensemble keeps its accumulators.
 MAX_COPIED_SUM_BYTES = 64 * 1024**2
@@ -109,8 +111,8 @@ class SumLoader:
         if (base_voters := self._find_nearest_voters(bases, voters)) is not None:
             base = bases[base_voters]
         elif (base_voters := self._find_nearest_voters(self._whole_sums.list_running_keys(), voters)) is not None:
-            # That sum may be waiting for a model that `voters` lack.
-            async with asyncio.timeout(CHANGE_TIMEOUT_SECONDS):
+            # That sum may be waiting for a model that `voters` lack. With several rows, a healthy one takes longer.
+            async with asyncio.timeout(CHANGE_TIMEOUT_SECONDS * min(len(self._reducers.rows), MAX_WAITED_ROW_COUNT)):
                 base = await self._load_whole_sum(base_voters)
         else:
             return None
