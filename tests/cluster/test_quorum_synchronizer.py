@@ -299,3 +299,11 @@ async def test_full_disk_refuses_a_change_and_accepts_a_history_number(tmp_path,
     with pytest.raises(DiskFullError):
         await synchronizer.receive_quorum(replace(quorum, generation=2))
     assert synchronizer.quorum == quorum
+
+
+async def test_proposal_of_an_empty_disk_replaces_no_quorum_whatever_its_incarnation(tmp_path):
+    """A restore that began before the nodes had founded their quorum sent one, and no leader was elected."""
+    synchronizer = start_synchronizer(tmp_path, "a")
+    expected_quorum = synchronizer.quorum
+    await synchronizer.adopt_quorum(Quorum(0, expected_quorum.members, incarnation=REPLACEMENT))
+    assert synchronizer.quorum == expected_quorum

@@ -59,7 +59,7 @@ class QuorumSynchronizer:
             # A copy of this data directory has the same secrets, and has stored this cluster's addresses.
             raise ForbiddenError(f"the members {quorum.members} are not nodes of this cluster of `expunge up`")
         async with self._file_lock:
-            if quorum.get_rank() <= self.quorum.get_rank():
+            if quorum.get_rank() <= self.quorum.get_rank() or not quorum.is_bootstrapped():
                 return
             is_changed = self._has_other_content(quorum)
             is_replaced = 0 < self.quorum.incarnation.number < quorum.incarnation.number

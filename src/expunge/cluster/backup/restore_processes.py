@@ -183,6 +183,8 @@ async def _restore_with_running_processes(
                 f"this restore did not commit: {error}. If another restore is running, let it finish. Unless the"
                 " cluster then starts, run one restore again"
             ) from error
+        if not quorum.is_bootstrapped():  # The nodes had not founded their quorum when this restore began.
+            quorum = await fetch_current_quorum(deployment)
         # The members' record must outrank that of a replaced disk even before a leader has committed the incarnation.
         quorum = replace(quorum, incarnation=max(quorum.incarnation, restoration.archives.incarnation))
         await pool.call_nodes(
