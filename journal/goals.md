@@ -55,8 +55,8 @@ Two measurements have no target yet, and are too slow for a wave of 5 s. `erase 
 
 | Measure | Released | Target | Now |
 |---|---|---|---|
-| Time without predictions in an upgrade | 12 s | None, from this release on | Not measured |
-| Human steps after a machine is replaced, once a policy is set | 1 to 4 | None | Met: none for a new name, a new address or an empty disk, on three real nodes ([automatic replacement](decisions/automatic-replacement.md)) |
+| Time without predictions in an upgrade | 12 s | None, from this release on | Met: no failed prediction in two rolling upgrades of five nodes under load. In a third, the stalled clients timed out 16 direct requests, and the SDK none ([the lifecycle run](decisions/lifecycle-run.md)) |
+| Human steps after a machine is replaced, once a policy is set | 1 to 4 | None | Met under the same name: none in 20 replacements with an empty volume and a new address ([the lifecycle run](decisions/lifecycle-run.md)). A new name needs `remove-node` in a hook ([automatic replacement](decisions/automatic-replacement.md)) |
 | Restarts to rotate a certificate; a token, for each node | 1; 3 | None | Met: no node restarts for [certificates](decisions/certificate-reload.md) or [tokens](decisions/secret-reload.md). For `internal_token`, each managed etcd member restarts by itself at each step |
 | Copies moved by adding a node, over the minimum | 34 at 200 nodes | 1.5 | Met: 1.00 with three zones or none, and at most 1.10 with four; a removal at most 1.41 ([the stored placement](decisions/stored-placement.md)) |
 | The SDK's median, with a local predictor and others 150 ms away | 153 ms | 3 ms | Met: 0.46 to 0.61 ms in three runs ([entry](decisions/near-predictors.md)) |
