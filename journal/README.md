@@ -130,7 +130,7 @@ before the split into subpackages.
 - [Placement, shard count and slices: their effect on recovery](decisions/placement-and-slices.md)
 - [Slice length, time slices and the training schedule](decisions/slice-schedules.md)
 - [Workers](decisions/workers.md)
-- [A wave with the PyTorch example](decisions/neural-wave.md)
+- [A wave with the PyTorch example](decisions/pytorch-example-wave.md)
 
 ## Serving
 

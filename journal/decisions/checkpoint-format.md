@@ -58,4 +58,4 @@ the checkpoint after a gap is full.
 A checkpoint has one copy without fsync, unless its slice took 0.25 s or more. Every 2 s a job commits its list of
 checkpoints together with the old slices. That checkpoint is durable, and it is full if any delta that it would depend
 on is not, so that it survives the loss of the trainer's machine. These two thresholds were not tuned. The first now grows
-with a state of 3 MB or more (`neural-wave.md`).
+with a state of 3 MB or more (`pytorch-example-wave.md`).

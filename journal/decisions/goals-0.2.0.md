@@ -29,7 +29,7 @@ Entries: [full size](full-scale-wave.md), [medium](release-comparison.md), [the 
 
 ## Real models
 
-Entries: [workers](workers.md), [serving](plug-in-serving.md), [the neural wave](neural-wave.md), [subword](subword-model.md).
+Entries: [workers](workers.md), [serving](plug-in-serving.md), [the neural wave](pytorch-example-wave.md), [subword](subword-model.md).
 
 | Goal | Measured | Command | Verdict and cause |
 |---|---|---|---|
