@@ -42,7 +42,7 @@ MAX_CLUSTER_VERSION = 1
 # The leader's state in the metadata store. Version 4 has checksums of the log, and compresses large voter pages.
 # Version 5 has checksums of the served version, and records open ingests and unread disks.
 # Version 6 records the times and cutoffs that the ledger archive has yet to store, and each shard's last reset.
-# Version 7 has the pins of plug-ins in the catalog.
+# Version 7 has the pins of plug-ins and the cluster version in the catalog, and the owners of each shard.
 CONTROL_STATE_FORMAT = Format(7)
 
 # Objects, which any node may read.
@@ -53,10 +53,12 @@ SEGMENT_FORMAT = Format(2)
 # Version 3 has checksums of segments and of checkpoint blocks.
 MANIFEST_FORMAT = Format(3)
 
+# An erasure's caller and reference are appended fields. Receipts have their versions in `privacy/bodies.py`.
 LEDGER_ENTRY_FORMAT = Format(1)
 LEDGER_ARCHIVE_FORMAT = Format(1)
 
 # Files that only their own node reads.
+# An overlay lists the ranges in which a segment differs from an older file.
 OVERLAY_FORMAT = Format(1)
 LEDGER_DATABASE_FORMAT = Format(2)
 TOMBSTONE_RUN_FORMAT = Format(2, oldest_version=2)

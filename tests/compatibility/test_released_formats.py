@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from expunge.cluster.temporary import TemporaryCluster
-from tests.compatibility.create_fixture import RECEIPT_FILE_NAMES, SUPERSEDED_RECORD, TEXTS
+from tests.compatibility.create_fixture import RECEIPT_FILE_NAMES, REFERENCE, SUPERSEDED_RECORD, TEXTS
 from tests.support.commands import get_json_output
 from tests.support.in_memory_shard import create_record
 from tests.support.system import MODEL_TABLE, SHARD_COUNT, create_config, get_settled_digests
@@ -40,7 +40,7 @@ def test_stored_receipt_that_names_ensembles_verifies(tmp_path, format_version, 
     expected = extract_fixture(format_version, tmp_path)
     arguments = ("--verify", tmp_path / file_name, "--public-key", tmp_path / "public-key.pem")
     receipt = get_json_output("receipt", *arguments)["receipt"]
-    assert (receipt["format_version"], receipt["user_id"]) == (3, "u0")
+    assert (receipt["format_version"], receipt["user_id"]) == (6 if format_version >= 7 else 3, "u0")
     assert [(item["id"], item["matched_records"]) for item in receipt["erasures"]] == [(expected["erasure_id"], 6)]
 
 
@@ -74,6 +74,10 @@ def test_stored_cluster_serves_remembers_and_erases(tmp_path, format_version, is
         assert client.predict(TEXTS).scores == expected["scores"]
         erasure = client.get_erasure(expected["erasure_id"])
         assert (erasure.state, erasure.matched_records) == ("purged", 7)
+        if format_version >= 7:
+            assert (erasure.requested_by, erasure.reference) == ("token", REFERENCE)
+            client.wait_until_settled(WAIT_SECONDS, ensemble="labels")
+            assert client.predict(TEXTS, ensemble="labels").outputs["scam"].scores == expected["scam_scores"]
         assert client.ingest([create_record("u0", 1, "replayed")]).suppressed == 1
         assert client.erase(["u4"]).wait_until("purged", WAIT_SECONDS).matched_records == 2
         # The stored checkpoints were loaded: only the user's last two slices were trained.
@@ -85,3 +89,6 @@ def test_stored_cluster_serves_remembers_and_erases(tmp_path, format_version, is
         if format_version >= 3:
             client.wait_until_settled(WAIT_SECONDS, ensemble="third")
             assert all(client.audit_shard(index, ensemble="third").is_match for index in range(2))
+        if format_version >= 7:
+            client.wait_until_settled(WAIT_SECONDS, ensemble="labels")
+            assert client.audit_shard(0, ensemble="labels").is_match
