@@ -11,7 +11,7 @@ The earlier goals are in the entries for [0.2.0](decisions/goals-0.2.0.md) and [
 | Known bugs that lose data or answer wrongly | 16 of 29 known issues, and more unlisted | None | Met. Cases that no program can decide remain as [stated limits](../docs/known-issues.md). |
 | The whole of CI | 17 to 23 minutes | 10 minutes, three times in a row | **Missed:** 14 min 33 s, and 11 min 14 s in the next run. It was 9 min 15 s to 9 min 53 s before the work on scale and models ([runs](decisions/ci-duration.md)) |
 | CPU time of a three-node start | 24 s | 5 s | Met: 2.6 s ([fork server](decisions/fork-server.md)) |
-| The scheduler's queues; constants | 13; 57 | 1; 20 | One fair queue, with an instance for each kind of slot; 20, besides the fences' 5 and the numbers of its table ([entry](decisions/one-scheduler.md)) |
+| The scheduler's queues; constants | 13; 57 | 1; 20 | One fair queue, with an instance for each kind of slot; 20 for jobs. With the 6 for fences and the 2 for versions it is 28, which **misses** the target, and publication has 13 more ([entry](decisions/leader-thread.md#the-schedulers-constants)) |
 | The first ensemble as a special case | 49 lines | None | **Missed:** about 30 ([what remains](decisions/migrations.md)) |
 | README; largest page of the manual; changelog | 13 KB; 24 KB; 47 KB | 3 KB; 8 KB; 10 KB | 2.7 KB; under 8 KB; **12 KB** |
 | A newcomer deploys, erases a list and restores from the manual | Not tried | Yes | Met in [a model-run test](decisions/manual-test.md), without systemd and with one guess |
@@ -25,13 +25,13 @@ Two measurements have no target yet, and are too slow for a wave of 5 s. `erase 
 | Measure | Released | Target | Now |
 |---|---|---|---|
 | **Wave recovery, large** | Not run. 500,000 accounts took 14.8 s on `wide` | **5 s** | **Missed:** 22.5 s for new accounts, and the next wave cost the leader its term. The run was stopped, and did not pass its checks ([entry](decisions/large-runs.md)) |
-| The same with the leader's machine killed a second into it; with a zone cut off | 8.5 s; 8 s at production (0.3.0) | 9 s; 9 s | Not measured |
-| Production (its kernels and fixed steps need 1.5 to 1.9 s); with one link at 20 Mbit/s | 4.7-5.2 s; 16-26 s (0.3.0) | 2.5 s; 8 s | Not measured |
+| The same with the leader's machine killed a second into it; with a zone cut off | 8.5 s; 8 s at production (0.3.0) | 9 s; 9 s | Not measured on real machines. With stand-ins, once each: 5.9 s; 8.0 s at the shape of large, and 9.05 s; 7.9 s at 200 nodes ([entry](decisions/leader-thread.md#faults-in-a-wave)) |
+| Production (its kernels and fixed steps need 1.5 to 1.9 s); with one link at 20 Mbit/s | 4.7-5.2 s; 16-26 s (0.3.0) | 2.5 s; 8 s | Not measured. Five real nodes with 1.2 million records took 4.9 s with such a link ([entry](decisions/leader-thread.md#faults-in-a-wave)) |
 | Wide | 8.4 s | 4 s | **Missed:** 5.4 s (4.2 new, 4.5 adjacent), in one run with every check passing. An earlier run on noisier hosts took 10.8 s and was abandoned ([entry](decisions/wide-runs.md)) |
 | Medium | 1.85-1.95 s | 0.9 s, and a third of Vowpal Wabbit's offline retrain | **Missed:** 1.65-1.76 s against 2.00-2.33 s in alternate runs with the default model; the host delayed two of the old runs ([entry](decisions/job-roofline.md#result)). Its purge is not faster: 41-47 s against 33-53 s. Vowpal Wabbit was not run. |
 | One erasure acknowledged, p50, at wide and large: quiet; in a wave | 1.5-1.8 s; 1.7-2.2 s (wide) | 0.15 s; 0.5 s | **Missed:** 0.24-0.52 s; 0.90-1.38 s at wide, and 0.83 s; 5.8 s at large |
-| Fleet: acknowledgment p50; wave; the leader's CPU | 20 s, and an election; 21 s at 160 nodes; saturated | 0.3 s; 3 s; half a core | **Missed:** 0.86 s; 4.3 s; 0.97 cores, with no election. One run each. Earlier waves that followed the steady phase took 6.8-9.6 s ([entry](decisions/node-agent.md)) |
-| Fleet: 5,000,000 accounts | 59 s at 160 nodes, and an election | 15 s, with none | **Missed:** 17.4 s, with none, in one run |
+| Fleet: acknowledgment p50; wave; the leader's CPU | 20 s, and an election; 21 s at 160 nodes; saturated | 0.3 s; 3 s; half a core | **Missed:** 0.50 s; 4.1 s; 0.97 cores, with no election. One run each ([entry](decisions/leader-thread.md#the-fleet)) |
+| Fleet: 5,000,000 accounts | 59 s at 160 nodes, and an election | 15 s, with none | **Missed:** 15.1 s, with none, in one run |
 | Fleet: wait of a request without a version token | 104 ms | 15 ms | Met: 12.2 ms, in one run |
 | Medium at 100 erasures a second for 15 minutes: purge p99; mean share voting | Up to 311 s; 94% (32 shards, 6 slots) | 30 s; 97% | **Missed** for the purge: 132 s, because the rewrites cannot keep up. Met for the vote: 97.8%. One run of 200 s on a busy host, with an acknowledgment p50 of 1.4 s ([entry](decisions/steady-erasures.md#at-the-medium-size)). |
 | Bytes written to purge 49 users from a production shard, all copies | 100 MB | 20 MB | Met: 6.1 MB at the device for the first purge, and a mean of 8.1 and at most 13.4 over 12 in a row. One store on ext4, times three ([entry](decisions/purge-in-place.md#bytes)). |

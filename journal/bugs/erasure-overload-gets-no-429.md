@@ -58,6 +58,10 @@ A gateway refuses an erasure while its oldest one has waited 0.5 s for its admis
 An admission takes about three iterations, so its delay rises with the work of every later stage, and not with the wait for a retrain. The leader publishes nothing, and never sees a refused request.
 The window keeps a stall or an election from refusing ordinary traffic. A repeat is refused like any other request.
 
+`benchmarks/erasure_overload.py` offered 3,000 a second for 20 s to three real gateways, with the leader on a quarter of a CPU. It ran once, on five CPUs that others used too, and not on the old code.
+27,235 got 200 (p50 8.1 s) and 33,212 got 429. There was no election, every acknowledged erasure suppressed its records, and no refused one did. **The 429s took a median of 1.2 s**, probably because the gateways were starved too.
+In the 10 s after the last reply, acknowledgments took 0.97 s against 0.28 s before, while the backlog was purged.
+
 ## Tests
 
 - `tests/services/test_admission_window.py`

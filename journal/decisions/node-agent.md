@@ -111,6 +111,8 @@ A limit on the delay of the admission [did not help](../bugs/erasure-overload-ge
 
 ## What remains
 
+[Later work](leader-thread.md) did the fourth, and has newer figures.
+
 1. Push versions on a stream, and leave a superseded batch without a reply. That removes most of the predictors' 2,000 exchanges.
 2. Send the voters and the sweep views down a tree, or to each store only its own shards. That removes most of a wave's bytes.
 3. Let the agent answer idle polls itself, and send one heartbeat for the node's trainers, gateway and store.
