@@ -31,3 +31,18 @@ reader visits again from that sequence. So the repeats after a failover are boun
 - There is no long poll. The SDK duplicates a long poll to other gateways, and each would poll the leader. A reader's poll needs no commit, so two a second cost less.
 
 `tests/services/test_state_feed.py` runs the real state machine with random failovers, overflows, lost replies, and changes between the two calls of one request.
+
+## Cost
+
+The leader's thread spends 0.11 microseconds on each change that it lists and encodes, and 1.0 on each erasure that a reader visits (CPU time, three runs of 200,000, without the transport). That is 0.7 s for each
+reader of a flood of 500,000, which itself took four minutes. A visit is a linearizable read, so it costs a commit if the leader is idle.
+
+`journal/experiments/erasure_feed_flood.py` sends that flood to three nodes on 6 shared CPUs, and kills the leader in the middle. These are single runs, and each delivered all 2,000,000 changes.
+
+| Version | Items delivered | Until the last |
+|---|---|---|
+| Each page visits new erasures | 3,426,736 | 239 s |
+| A page visits only once the leader's list is read to its end | 2,008,000 | 231 s |
+
+In the first version the visits ran ahead of the list, which then repeated what they had returned. A replay from the start took 56 s, with 12 s of CPU time in the gateways. The ledger and the controllers were scrubbing the archive
+meanwhile, so their share is not known. The first run of this experiment found [a stall of the leader](../bugs/archive-scrub-costs-elections.md) that has nothing to do with the feed.

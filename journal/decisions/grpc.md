@@ -34,6 +34,11 @@ one core, 128 requests in progress, `logistic` in 16 shards, three runs in alter
 | MLServer with batching | 1,182, 865, 761 | 1,375, 1,048, 1,014 | 970, 903, 1,353 | 1,015, 973, 1,051 |
 | Expunge on its own HTTP/2 (commit 7a6b727d), in a later series | 33, 46, 56 | 36, 26, 43 | 109, 194, 110 | 107, 112, 133 |
 
+A second series, on a machine whose host was busy, gave 777 to 875 for `grpc.aio`, 185 to 248 for Triton and 965 to 1,525 for MLServer, with one text.
+
+`POST /v1/predict` has no changed line. In three alternating runs with the commit before gRPC, the medians of one core's requests a second were 37,900, 38,700 and 43,900 before, and 26,200, 40,000 and 37,800 after. Single measurements
+ranged from 22,000 to 45,000 on both sides, so that shows no difference, and could not show a small one.
+
 I had guessed 150 to 250 for `grpc.aio`. A profile shows why it is more. A fifth is in gRPC's own threads. On the event loop each call has tasks, an `asyncio.wait` and an inspection of its handler. And the
 server accepts one call at a time, through the event loop, so 6,000 calls made 5,443 batches, and each paid the fixed cost of a lease check and a kernel call.
 

@@ -24,3 +24,30 @@ One request in progress is enough, because a batch grows with the reply's time, 
 - **The lag is read from the committed offsets**, by a second client that fetches the first uncommitted message of each partition. The age of the batch in progress misses a partition without an owner. A history of end offsets is lost
   in each restart, and takes a transaction's marker for a message. While the brokers do not answer, the value grows from the last measurement, so one alert covers that too.
 - **Any error of a read but the poll timeout ends the process.** After a corrupt batch, librdkafka may go on with the next one.
+
+## Faults
+
+`faults/consumer_kills.py` ran two consumers for three minutes, twice. Every count of a violation was 0.
+
+| Seed | Consumers killed; stopped; frozen | Gateways and controllers killed | Valid records; erased ids; invalid messages | Dead letters that were repeated |
+|---|---|---|---|---|
+| 1 | 24; 3; 4 | 13 | 149,600; 12,409; 3,736 | 1,212 |
+| 2 | 17; 4; 7 | 12 | 162,858; 13,445; 4,075 | 1,759 |
+
+With librdkafka's default, which stores an offset when the message is read, 90 s of the same faults lost 28 users' erasures and 67 dead letters, and the run reported them.
+
+## Rate
+
+`benchmarks/consumer_rate.py --model subword`, for 60 s on 12 CPUs of a virtual machine whose host was busy. Two other benchmarks ran on its other CPUs. Each finished run had exactly the expected records and erased ids.
+
+| Run | Time that the machine's CPUs waited for the host | Delay of a record: p50; p99 | Of an erasure | Consumer's cores | Erasures in the cluster |
+|---|---|---|---|---|---|
+| 1 | 1,195 s | 7.1 s; 10.4 s | 0.64 s; 1.14 s | 0.31 | 228 |
+| 2 | 534 s | 0.64 s; 1.02 s | 0.49 s; 0.78 s | 0.28 | 258 |
+| 3 | 407 s | 0.61 s; 1.08 s | 0.47 s; 0.76 s | 0.27 | 208 |
+
+So the target is met at 17 microseconds a message. In the first run the records fell up to 10 s behind, and the erasures did not wait for them.
+
+**It is missed if each erasure message has its own reference.** Each is then a request. Two runs carried 693 and 696 erasures and 11,700 records a second, at 0.65 cores in the consumer and 1.1 in the gateways, and the one beside run 1 did not finish within 170 s.
+I have no profile of it. The SDK's 128 concurrent calls bound the rate at a reply time of 0.18 s, which is also near the delay after which it duplicates a call. The records probably suffer from the thread that polls them, which
+needs the GIL back for each message. The next steps are a route that takes many erasures in one request, and a process for each kind.
