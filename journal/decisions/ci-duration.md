@@ -2,8 +2,8 @@
 
 CI must take under 15 minutes on 32 cores. After ensembles, workers, revisions and the new restore, the tests alone took 20.
 
-This entry has three parts: the work towards that limit, the work towards [10 minutes](#under-10-minutes), and what
-[the new models](#after-the-models-of-080) then required.
+This entry has four parts: the work towards that limit, the work towards [10 minutes](#under-10-minutes), what
+[the new models](#after-the-models-of-080) then required, and the use of [idle time](#idle-cores-and-idle-clusters).
 
 ## Runs
 
@@ -190,3 +190,61 @@ Two runs at a load of 130 to 175 had five and four failures. These have no known
 - `tests/faults/test_campaign.py`: one prediction with a version token had no reply for 5.8 s, while a tokenless one beside it was answered after 2.1 s. Its client's own timeout fired late, which fits a stalled client, but a fault of the predictor is not excluded.
 - `test_replies_of_another_route_do_not_defer_the_timeout_of_queued_calls` saw four requests in place of two.
 - `test_pages_of_large_values_stay_small` counted one small reply more, probably of a probe.
+
+## Idle cores and idle clusters
+
+The aim was to remove 50 CPU minutes. **The changes below remove an estimated 20 to 25**, from single measurements multiplied by rough counts. The rest has to
+come from the schedule, whose gain no run has isolated: a busy machine has no idle cores to fill.
+
+### The roofline
+
+A run has two bounds. Its CPU time, about 290 minutes with the killed nodes, takes 9 minutes on 32 cores. Its worker time, about 330 minutes, takes 10.2 on 32
+workers, and starts only after a minute of installation and compilation, in which most cores are idle. The second bound was the higher one.
+
+The simulations are a sixth of the worker time, need no server, and run in simulated time, so no delay can fail them. They are now a stage of their own
+(`scripts/check-simulations`) under `SCHED_IDLE`, which starts during the installation and then takes the CPU time that the other tests leave. Those have 9 workers for 8 cores,
+and should use about 29 of 32 cores. By this arithmetic, both bounds are a little under 9 minutes. On a machine with other work, the simulations end last.
+
+### What each change gained
+
+The old and the new code ran at the same time on the same six cores, except where a row says otherwise.
+
+| Change | Measured on | Before | After | Estimate for a run |
+|---|---|---|---|---|
+| An idle leader ticks every 100 ms instead of 20 | Three idle controllers, in % of a core: SQLite twice, etcd twice | 6.8, 7.6, 10.5, 10.1 | 4.9, 5.6, 8.2, 7.8 | 5 minutes |
+| The supervisor waits on a descriptor of each process, and no longer reads `/proc` twice a second for each | The supervisor in the same runs | 2.1, 2.0, 2.8, 3.5 | 0.4, 0.4, 1.6, 1.5 | 5 minutes |
+| Those two | The whole idle cluster | 17.5, 18.2, 31.1, 30.3 | 13.7, 15.0, 26.7, 25.1 | |
+| A standby that loads a small state leaves the fork server's objects frozen | The full collection in each of the two controllers that lose the first election, in CPU-seconds. Not every start had it. | 0.28, 0.30, 0.23, 0.25 | Not timed; a test shows that the objects stay frozen | 3 to 6 minutes |
+| OpenBLAS's idle threads sleep at once | `import numpy` on six cores, in CPU-seconds, alternately | 0.28, 0.37, 0.33 | 0.11, 0.12, 0.11 | 3 minutes |
+| The frozen encoder has one thread | Its stage, in CPU-seconds: before in a whole run on 32 busy cores, after alone on six | 316 | 83 | 3 minutes |
+
+Each OpenBLAS thread spins for 0.04 s at the import, which would be 1.3 CPU-seconds on 32 cores. Earlier measurements under `taskset` hid that. The `expunge`
+command already sets one thread, so only pytest's workers, the fault harness and the benchmarks gain. CI does not set the number of threads itself, since
+the tests could then no longer show that the product does.
+
+The longer tick does not delay the first request. In a trace of 14 erasures after 2.5 idle seconds each, no periodic tick issued a command before the acknowledgment.
+The median acknowledgment took 43, 42, 72 and 78 ms before, and 60, 45, 95 and 73 ms after, at loads of 80 to 260. The three slower medians prompted the trace, and are not explained, except by the load.
+A timeout in an idle leader, such as the end of a held poll, may come 80 ms later. The simulation has always ticked every 250 ms.
+
+### What was rejected
+
+| Idea | Result |
+|---|---|
+| etcd's heartbeat every 100 ms instead of 50 | Three idle members without TLS use 3.7% of a core instead of 5.0%, about 2 minutes in a run. The election timeout would be only five heartbeats, and every figure for a failover would need a new measurement. |
+| `GOMAXPROCS` for etcd | 4.1% with 1, 5.4% with 2 and 5.8% with 32. One thread would limit a real cluster. |
+| Fewer probes from standbys, which send 24 of the 36 each second | A new leader would report old results, and `expunge drain` relies on them. Not measured. |
+| A supervisor without NumPy | About 0.07 s for each, but four modules on its path import it. |
+| Building the decoder of `ProcessSettings` before the fork | 7% of the roles' start under a profiler, and within the noise without one. |
+| Faster simulations | The profile is still flat: the largest own time is 2.5%. |
+
+### What remains
+
+In a sample of 3% of the tests outside the simulations, the upgrades and the fault harness (290 CPU-seconds), the roles had 25%, supervisors and commands 25%, fork servers 21%,
+pytest's workers 16% and etcd 2%. So nearly half is the start of Python processes, which only a fork server for a whole worker could remove. That would change who is whose
+parent, on which the tests' kills rely.
+
+An idle cluster has about 40 periodic tasks, none with a large share. The most frequent are the stores' two flush loops, at 10 Hz each.
+
+### A seed that did not replay
+
+A ledger node had begun to draw a delay from the global generator, so one seed had 8,699 to 8,707 events. The simulation now seeds that generator too.
