@@ -37,3 +37,6 @@ controllers of Kubernetes 1.34.3 create, schedule, roll and evict the pods, and 
 | The drain from seven nodes to five, with 600 records | 10 s |
 
 A second eviction was refused with 429. None of 5,373 predictions failed. All 981 lines of the nodes' standard output were JSON, and none had a message's text or a user id.
+
+A second run used an image with `CPU_NAME=x86-64-v3` and the extra `kafka` (930 MB), and the chart after its tokens became files. Its steps took 29, 96 and 11 s, and none of 5,226 predictions failed. The kernel cache of the first pod
+was afterwards identical to the image's, so that pod had compiled nothing. Both images ran on the CPU that built them.
