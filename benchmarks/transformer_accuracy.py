@@ -36,8 +36,7 @@ def measure_model(system: str, split: Split, seed: int, arguments: argparse.Name
         model, aggregation = ModelConfig("subword", version=2), "count_weighted"
     else:
         options = arguments.options | {"base": str(arguments.base_directory)}
-        resources = {"device": arguments.device, "thread_count": arguments.thread_count}
-        model, aggregation = ModelConfig("transformer", options, **resources), "mean_weights"
+        model, aggregation = ModelConfig("transformer", options, thread_count=arguments.thread_count), "mean_weights"
     config = EnsembleConfig(arguments.shard_count, seed, aggregation=aggregation)
     specification = TrainingSpecification(config, model)
     voters = train_records(validate_records(split.training, config), specification)
@@ -95,7 +94,7 @@ def run_benchmark() -> None:
     parser.add_argument("--learning-rates", type=float, nargs="+", help="that the peers try")
     parser.add_argument("--thread-count", type=int, default=1, help="of transformer")
     parser.add_argument("--shard-count", type=int, default=16)
-    parser.add_argument("--device", choices=("cpu", "cuda"), default="cpu", help="where all but subword train")
+    parser.add_argument("--device", choices=("cpu", "cuda"), default="cpu", help="where the peers train")
     parser.add_argument("--process-count", type=int, help="by default, one for each CPU")
     parser.add_argument("--seed", type=int, default=0, help="the first seed")
     parser.add_argument("--seed-count", type=int, default=3)

@@ -49,7 +49,7 @@ Two measurements have no target yet, and are too slow for a wave of 5 s. `erase 
 | Average precision in 16 shards, over one unsharded fine-tune, on three public sets and three seeds | Not measured | 0.97, and above `subword` | Met over `subword`: Jigsaw 1.025, Davidson 1.049, SpamAssassin 1.003. **Missed** over a fine-tune on Davidson: 0.93. SpamAssassin has 1.00 of one seed's. Jigsaw has no fine-tune, and 0.996 of the encoder in one shard ([entry](decisions/transformer-accuracy.md)) |
 | A fused model of 300 MB: peak memory of a reducer or predictor | 7.7 GB and rising | 2 GB | Predictor 1.83 GB and reducer 1.19 GB on one node; three reducers alone 1.38 GB, and 1.96 GB with one killed ([method](decisions/large-fused-models.md)) |
 | Eight labels with `subword`, over one: wave; prediction | Eight clusters | 2; 1.5 | **Missed** for the wave: 3.1 to 3.9 in CPU time, on six shards of `medium` without load. `index_bits = 16` gives 2.0, but loses 3.5% of the average precision. Met for a request of one text: about 1.1 ([entry](decisions/subword-label-lanes.md)) |
-| On one H200: the share of its bf16 peak in training | Not measured | 20%, with identical bits in two runs | Not measured: no GPU was available. The trainer has run only in Triton's interpreter ([entry](decisions/transformer-arithmetic.md#the-gpu)) |
+| On one H200: the share of its bf16 peak in training | Not measured | 20%, with identical bits in two runs | **Not measured**: no GPU was available in seven requests. The trainer had run only in Triton's interpreter, and was removed ([entry](decisions/transformer-arithmetic.md#the-gpu)) |
 
 ## Operation
 

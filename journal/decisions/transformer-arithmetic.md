@@ -74,7 +74,8 @@ a tuned PEFT loop and 8 times a plain one. An earlier single round gave 2.5 to 4
 
 ## The GPU
 
-**Nothing ran on a GPU,** since none could be had. The trainer is written for the target, but its share of the peak and its repeatability are unknown.
+**Nothing ran on a GPU,** since none could be had. Seven requests for an H200 over 90 minutes got no machine either. A trainer that has never run cannot promise identical bits, on which exact forgetting's audit depends, so **it was removed**, and `transformer`
+refuses `device = "cuda"`. Commit 8bf72f01 has it: `cuda_*.py`, `test_cuda_step.py` and `benchmarks/transformer_gpu.py`. Slots keep their devices, for plug-ins. What is known of it:
 
 - Every kernel compiles for sm_90 with Triton 3.6, and in the interpreter a step's gradient is within 1% of the CPU's on a small random encoder. The CUDA graph, the streams and bfloat16 never ran.
 - The estimate for steps of 8,192 tokens is 14 ns of products for each token and layer, 12 ns for 41 KB of other traffic, 6 ns of attention and 6 ns of launches: about 200 TFLOP/s, just 20%.
@@ -82,4 +83,5 @@ a tuned PEFT loop and 8 times a plain one. An earlier single round gave 2.5 to 4
 - One core tokenizes 10,000 texts a second, so the host needs about ten to keep up. It tokenizes the next block of a slice while the GPU trains.
 - Attention works on blocks of tokens with a mask, not on texts, so the grid is fixed for the graph however many texts a step has.
 - Muon's products first used `tf32x3`, which needed 393 KB of shared memory at rank 128, and then `ieee`, which took 44 s to compile at rank 64. They use `bf16x3`.
-- The block sizes in `cuda_step.py` are guesses. `benchmarks/transformer_gpu.py` is the first thing to run, and has not run either.
+- The block sizes in `cuda_step.py` are guesses. `benchmarks/transformer_gpu.py` is the first thing to run. It has run only with the CPU's trainer in place of the GPU's.
+- With the locked NumPy, Triton 3.6's interpreter fails on a loop whose bounds were loaded from memory ("only 0-dimensional arrays can be converted"), so the test of the kernels no longer ran there.

@@ -51,6 +51,7 @@ def test_weights_that_the_sums_cannot_hold_are_refused(specification):
     [
         (ENSEMBLE, ModelConfig("network"), "works only with"),
         (EnsembleConfig(), ModelConfig("logistic", device="cuda"), "one thread of a CPU"),
+        (EnsembleConfig(), ModelConfig("transformer", {"base": "/base"}, device="cuda"), "trains on CPUs"),
         (EnsembleConfig(), ModelConfig("logistic", base_digest=64 * "0"), "loads no base"),
         (ENSEMBLE, ModelConfig(MODEL_NAME, {"base": 3}), "must be a hub name or a directory"),
         (ENSEMBLE, ModelConfig(MODEL_NAME, {"base": "./absent"}), "is no directory"),

@@ -38,11 +38,11 @@ def write_tiny_encoder(directory: Path, model_type: str = "bert", dtype: str = "
     return model.float()
 
 
-def create_transformer(directory, thread_count=1, ensemble=None, device="cpu", **options):
+def create_transformer(directory, thread_count=1, ensemble=None, **options):
     from expunge.models.transformer.model import TransformerModel
 
     specification = TrainingSpecification(ensemble or EnsembleConfig(), ModelConfig("transformer", options=options))
-    return TransformerModel(specification, ModelContext(Path(directory), device, thread_count))
+    return TransformerModel(specification, ModelContext(Path(directory), "cpu", thread_count))
 
 
 def create_texts(count, max_word_count=70):

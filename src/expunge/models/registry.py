@@ -106,6 +106,8 @@ def _check_context_keys(model: ModelConfig, model_class: Any) -> None:
         )
     if model.name == TRANSFORMER_NAME and importlib.util.find_spec("tokenizers") is None:
         raise InvalidInputError('model "transformer" needs the extra expunge[torch], or only its package tokenizers')
+    if model.name == TRANSFORMER_NAME and model.device != "cpu":
+        raise InvalidInputError('model "transformer" trains on CPUs: omit model.device, or use a PyTorch plug-in')
     if model.base_digest and not has_base:
         raise InvalidInputError(f"model.base_digest is set, but Expunge loads no base for model {model.name!r}")
     if takes_context(model_class) and not isinstance(getattr(model_class, "version", None), str):

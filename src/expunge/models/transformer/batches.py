@@ -68,18 +68,14 @@ def convert_labels(labels: Labels) -> Targets:
     return Targets(columns, np.ones(len(labels), np.float32))
 
 
-def create_batch(
-    tokenizer: Any, inputs: Texts | TextsWithFeatures, labels: Labels | None, uses_all_cpus: bool
-) -> Batch:
-    """One GPU trains as fast as about ten CPUs tokenize, so its trainer `uses_all_cpus`."""
+def create_batch(tokenizer: Any, inputs: Texts | TextsWithFeatures, labels: Labels | None) -> Batch:
     texts = inputs if isinstance(inputs, Texts) else inputs.texts
     view, starts = texts.data.data, texts.offsets[:-1]
     ends = np.minimum(texts.offsets[1:], starts + MAX_BYTES_PER_TOKEN * tokenizer.truncation["max_length"])
     strings = [
         str(view[start:end], "utf-8", "replace") for start, end in zip(starts.tolist(), ends.tolist(), strict=True)
     ]
-    encodings = tokenizer.encode_batch_fast(strings) if uses_all_cpus else map(tokenizer.encode, strings)
-    token_lists = [encoding.ids for encoding in encodings]
+    token_lists = [tokenizer.encode(string).ids for string in strings]
     offsets = np.cumsum([0, *map(len, token_lists)])
     feature_count = 0 if isinstance(inputs, Texts) else inputs.features.shape[1]
     features = np.zeros((len(starts), get_feature_width(feature_count)), np.float32)

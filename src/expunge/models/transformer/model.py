@@ -5,7 +5,7 @@ import importlib.metadata
 import math
 import threading
 from collections.abc import Callable
-from typing import TYPE_CHECKING, Annotated, Literal
+from typing import Annotated, Literal
 
 import numpy as np
 from msgspec import Meta
@@ -31,10 +31,7 @@ from expunge.models.transformer.cpu_training import CpuTrainer
 from expunge.models.transformer.pretrained import load_encoder
 from expunge.models.transformer.subword_branch import SubwordBranch
 
-if TYPE_CHECKING:
-    from expunge.models.transformer.cuda_training import CudaTrainer
-
-# A slice is tokenized in blocks of this many texts, so that a GPU trains on one while the host tokenizes the next.
+# A slice is tokenized in blocks of this many texts, which bounds the tokenizer's memory.
 _BLOCK_TEXT_COUNT = 4096
 # A slice with fewer texts gets twice the passes, in steps of half the size, since it would give too few steps.
 _SMALL_SLICE_TEXT_COUNT = 512
@@ -94,13 +91,8 @@ class TransformerModel:
         self._thread_buffers = threading.local()
 
     def describe_environment(self) -> str:
-        """Return what may change the weights. On a CPU, neither its model nor the thread count does."""
-        description = f"tokenizers {importlib.metadata.version('tokenizers')}"
-        if self._context.device == "cpu":
-            return description
-        from expunge.models.transformer.cuda_training import describe_gpu
-
-        return f"{description}, {describe_gpu()}"
+        """Return what may change the weights. Neither the CPU's model nor the thread count does."""
+        return f"tokenizers {importlib.metadata.version('tokenizers')}"
 
     def create_state(self) -> State:
         return self._subword.create_state() | {
@@ -135,13 +127,8 @@ class TransformerModel:
         return functools.partial(self._compute_folded_logits, folded, self._subword.fold_weights(weights))
 
     @functools.cached_property
-    def _trainer(self) -> "CpuTrainer | CudaTrainer":
-        options = self._options
-        if self._context.device == "cpu":
-            return CpuTrainer(self._encoder, self._layout, options.max_token_count, self._context.thread_count)
-        from expunge.models.transformer.cuda_training import CudaTrainer
-
-        return CudaTrainer(self._encoder, self._layout, options.step_token_count + options.max_token_count)
+    def _trainer(self) -> CpuTrainer:
+        return CpuTrainer(self._encoder, self._layout, self._options.max_token_count, self._context.thread_count)
 
     def _advance_schedule(self, state: State) -> float:
         """Count one step, and return its step size. It ignores the shard's size, which later slices change."""
@@ -154,7 +141,7 @@ class TransformerModel:
         """Raise InvalidInputError for shapes that would make a kernel read out of bounds."""
         if isinstance(inputs, np.ndarray):
             raise InvalidInputError("the model takes texts")
-        batch = create_batch(self._tokenizer, inputs, labels, uses_all_cpus=self._context.device != "cpu")
+        batch = create_batch(self._tokenizer, inputs, labels)
         label_count, head_width = self._layout.initial_head.shape
         if batch.features.shape[1] != head_width - self._encoder.config.hidden_size:
             raise InvalidInputError(f"the model takes {self._ensemble.extra_feature_count} features beside a text")
