@@ -6,8 +6,8 @@ import time
 
 import pytest
 
-from expunge.cluster.validation import check_long_lease
 from expunge.config import Config, ServingConfig
+from expunge.control.scheduler import check_long_lease
 from expunge.errors import InvalidInputError
 from tests.support.disks import replace_directory
 from tests.support.system import create_config, create_records, send_request

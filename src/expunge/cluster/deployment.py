@@ -19,7 +19,7 @@ from expunge.cluster.credentials import generate_secrets, read_secrets, write_se
 from expunge.cluster.defaults import fill_omitted_keys, list_omitted_keys
 from expunge.cluster.files import read_versioned_json, write_private_file
 from expunge.cluster.resource_limits import compute_default_slot_count, count_usable_memory_bytes
-from expunge.cluster.validation import check_cluster_config, check_long_lease, check_plaintext_hosts
+from expunge.cluster.validation import check_cluster_config, check_plaintext_hosts
 from expunge.config import (
     DEFAULT_BASE_PORT,
     DEFAULT_CLUSTER_ID,
@@ -41,6 +41,7 @@ from expunge.config import (
     load_config,
 )
 from expunge.control.quorum.changes import compute_majority_size
+from expunge.control.scheduler import check_long_lease
 from expunge.errors import InvalidInputError
 from expunge.format_versions import CLUSTER_FILE_FORMAT, QUORUM_FILE_FORMAT
 from expunge.formats import ClusterIdentity

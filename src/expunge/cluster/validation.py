@@ -17,15 +17,12 @@ from expunge.config import (
     MIN_QUORUM_SIZE,
     S3_CREDENTIAL_SOURCES,
     ClusterConfig,
-    Config,
     NodeConfig,
     ProcessSettings,
     S3Config,
     Service,
     TlsConfig,
 )
-from expunge.control.quorum.grantor import MAX_CLOCK_DRIFT
-from expunge.control.scheduler import get_margin_seconds
 from expunge.errors import InvalidInputError, UnavailableError
 
 
@@ -34,17 +31,6 @@ def _parse_url(url: str, setting_name: str) -> SplitResult:
         return urlsplit(url)
     except ValueError as error:
         raise InvalidInputError(f"{setting_name}: {url!r}: {error}") from None
-
-
-def check_long_lease(config: Config) -> None:
-    """A lease that was granted just before an erasure arrived must end before its deadline (P6)."""
-    serving, deadline_seconds = config.serving, config.erasure.deadline_seconds
-    max_seconds = (deadline_seconds - get_margin_seconds(deadline_seconds)) / (1 + MAX_CLOCK_DRIFT)
-    if serving.long_lease_seconds and not serving.lease_seconds < serving.long_lease_seconds <= max_seconds:
-        raise InvalidInputError(
-            f"[serving] long_lease_seconds must be above lease_seconds ({serving.lease_seconds:g}), and at most"
-            f" {max_seconds:g} with deadline_seconds = {deadline_seconds:g}"
-        )
 
 
 def check_cluster_config(cluster: ClusterConfig) -> None:

@@ -19,7 +19,9 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from expunge.config import Config
+from expunge.control.quorum.grantor import MAX_CLOCK_DRIFT
 from expunge.control.state.entities import Attempt, Erasure, Shard
+from expunge.errors import InvalidInputError
 from expunge.formats import ErasureStatus
 from expunge.protocol import JobKind
 
@@ -123,6 +125,17 @@ class IngestSchedule:
 
 def get_margin_seconds(deadline_seconds: float) -> float:
     return min(MAX_DEADLINE_MARGIN_SECONDS, deadline_seconds / 4)
+
+
+def check_long_lease(config: Config) -> None:
+    """A lease that was granted just before an erasure arrived must end before its deadline (P6)."""
+    serving, deadline_seconds = config.serving, config.erasure.deadline_seconds
+    max_seconds = (deadline_seconds - get_margin_seconds(deadline_seconds)) / (1 + MAX_CLOCK_DRIFT)
+    if serving.long_lease_seconds and not serving.lease_seconds < serving.long_lease_seconds <= max_seconds:
+        raise InvalidInputError(
+            f"[serving] long_lease_seconds must be above lease_seconds ({serving.lease_seconds:g}), and at most"
+            f" {max_seconds:g} with deadline_seconds = {deadline_seconds:g}"
+        )
 
 
 def get_deadline_seconds(config: Config, status: ErasureStatus) -> float:
