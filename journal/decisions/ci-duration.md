@@ -248,3 +248,12 @@ An idle cluster has about 40 periodic tasks, none with a large share. The most f
 ### A seed that did not replay
 
 A ledger node had begun to draw a delay from the global generator, so one seed had 8,699 to 8,707 events. The simulation now seeds that generator too.
+
+### The first whole run
+
+At a load of about 150, the tests outside the simulations took 12 min 53 s, and the examples' stage 87 CPU-seconds. That says nothing about an idle machine. Two of its three failures led to fixes here:
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| `expunge worker` imported NumPy too early | The check of the long lease imports the scheduler, and so the state's entities. | They import NumPy in its one use. |
+| Version 20000001 after a restart at version 4 | By the numbers, the loser of the first election had read the winner's reservation, and reserved the next range. No version repeats, but one range was wasted. The logs were not kept. | A controller checks its position again before it reserves a range. A test forces that order. |

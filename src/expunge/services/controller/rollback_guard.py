@@ -84,18 +84,21 @@ class RollbackGuard:
             search = await self._find_archives()
         log = CommitLog(self._store, position)
         await log.read_state()
-        if await read_position(self._store) != position:
-            raise LeadershipLostError("another controller has taken over")
+        await self._check_position(position)
         state = OldState(self._settings.config, log.state, position.commit_number)
         if not log.state:
             await self._check_id_rules(search)
         # The evidence includes the whole ledger, so it is collected only if the ends of the chains differ.
         if search.error or not await self._is_state_current(state, search):
             state = await self._recover_cluster(log, leader_id, state, search)
-        await self._prepare_archive(state, search)
+        await self._prepare_archive(state, search, log.position)
         self.suspects_rollback = False
         self.is_at_rest = self._unreserved_archive is not None
         return log.position
+
+    async def _check_position(self, position: Position) -> None:
+        if await read_position(self._store) != position:
+            raise LeadershipLostError("another controller has taken over")
 
     async def _find_archives(self) -> ArchiveSearch:
         search = await self.archive_client.find_archives()
@@ -114,13 +117,14 @@ class RollbackGuard:
                 await self._unreserved_archive.write_reservation(self.reservation.first_version)
         self.is_at_rest = False
 
-    async def _prepare_archive(self, state: OldState, search: ArchiveSearch) -> None:
+    async def _prepare_archive(self, state: OldState, search: ArchiveSearch, position: Position) -> None:
         version = state.version_history.version
         merged_heads = [archive.head for archive in search.archives]
         with self._report_archive_errors():
             reservation = await plan_reservation(version, search.archives)
             self.archived_statuses = await _read_archived_statuses(state, search)
         if reservation.skips_versions:
+            await self._check_position(position)  # The reservation that was read may be that of this election's winner.
             await self._ledger.put_versions(state.version_history)  # A history holds only consecutive versions.
         with self._apply_override(), self._report_archive_errors():
             archive = await self.archive_client.prepare_archive(state.header.ledger_head, version, merged_heads)
