@@ -251,7 +251,11 @@ A ledger node had begun to draw a delay from the global generator, so one seed h
 
 ### The first whole run
 
-At a load of about 150, the tests outside the simulations took 12 min 53 s, and the examples' stage 87 CPU-seconds. That says nothing about an idle machine. Two of its three failures led to fixes here:
+At a load of about 150, it took 14 min 8 s and 225 CPU minutes by `time`. The simulations had 42 of those and ended last, and the examples' stage had 1.5.
+The run before these changes, at a load of 150 to 300 and with 34 failures, took 18 min 47 s and 231 CPU minutes. So these two runs confirm only a quarter of the estimated saving, and say
+nothing about an idle machine.
+
+Two of its three failures led to fixes here:
 
 | Symptom | Cause | Fix |
 |---|---|---|
