@@ -89,6 +89,8 @@ The thread's wake-ups and the socket's write lead the profile after the kernels.
 
 The runs of 600, 2,400 and 6,000 records finished with no violation. Their waves with a killed node and worker took 10.2 s, 15.4 s and 30.6 s. None of their 1,184 predictions failed, and the slowest took 101 ms.
 With the `subword` branch, so did the run of 22,000 records: 97 s with the faults, no failure in 1,530 predictions over 53 versions, and 125 ms at most.
+The largest run, at 566bb256, had 70,000 records (`--adds-jigsaw --records 70000 --held-out 4000 --wave-size 1000 --repeats 0`). The build took 235 s, and the wave of 1,000 users with both faults 298 s. None of 2,673 predictions failed, and the slowest
+took 88 ms. The digests equalled the pool's and a new cluster's, an audit matched, and batches of 1, 7 and 40 gave the same scores. The average precisions were 0.412 and 0.974, against 0.384 and 0.966 for `subword`.
 The killed node's supervisor starts it again after a second.
 
 With the PEFT example in place of `transformer`, at a load average of 176, a request of 50 texts got no answer within 30 s after the promotion, and the run ended there. The cause is not known. On a single node at a lower load, such a request
