@@ -162,7 +162,7 @@ def create_built_in_specification(specification: TrainingSpecification) -> Train
 
 
 def is_plug_in(specification: TrainingSpecification) -> bool:
-    """The built-in `transformer` counts as one, because it loads files and libraries, and may use a GPU."""
+    """The built-in `transformer` counts as one, because it loads files and libraries."""
     return ":" in specification.model.name or specification.model.name == "transformer"
 
 
