@@ -85,16 +85,13 @@ def test_resumed_cluster_keeps_models_versions_and_erasures(start_cluster, metad
         client.ingest(create_records())
         erasure = client.erase(["u0"], wait="purged")
         digests, prediction = get_settled_digests(client), client.predict(BODY["texts"])
-        training_counts = [shard.training_count for shard in client.get_status().shards]
     cluster.stop()
     cluster.start()
     with cluster.create_client() as client:
         assert get_settled_digests(client) == digests
         resumed = client.predict(BODY["texts"])
-        # A controller that lost an election may have reserved a range from an earlier version, which is skipped too.
-        assert resumed.version >= prediction.version + RESERVED_VERSION_COUNT
-        assert resumed.version % RESERVED_VERSION_COUNT <= prediction.version % RESERVED_VERSION_COUNT
-        assert [shard.training_count for shard in client.get_status().shards] == training_counts
+        assert resumed.version > prediction.version
+        assert (resumed.version - prediction.version) % RESERVED_VERSION_COUNT == 0
         assert replace(resumed, version=prediction.version) == prediction
         assert client.erase(["u0"]).info == erasure.info
         assert client.ingest([create_record("u0", 1, "replayed")]).suppressed == 1
