@@ -8,10 +8,11 @@ import math
 from array import array
 from collections import Counter, defaultdict, deque
 from dataclasses import dataclass, field
-from typing import TYPE_CHECKING
 
 import msgspec
+import numpy as np
 from msgspec import Struct
+from numpy.typing import NDArray
 
 from expunge.format_versions import CONTROL_STATE_FORMAT
 from expunge.formats import (
@@ -25,10 +26,6 @@ from expunge.formats import (
     ShardResult,
 )
 from expunge.protocol import AuditOutcome, FinishShardJob, Job, JobKind
-
-if TYPE_CHECKING:
-    import numpy as np
-    from numpy.typing import NDArray
 
 HEADER_KEY = "header"
 SHARD_PREFIX = "shard/"
@@ -360,9 +357,7 @@ def decode_shard_indexes(data: bytes) -> list[int]:
     return list(decode_index_array(data).tolist())
 
 
-def decode_index_array(data: bytes) -> "NDArray[np.intp]":
-    import numpy as np  # `expunge worker` imports this module before it may import NumPy.
-
+def decode_index_array(data: bytes) -> NDArray[np.intp]:
     return np.bincount(np.frombuffer(data, "<u2")).nonzero()[0]
 
 
