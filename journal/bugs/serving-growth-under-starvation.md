@@ -1,6 +1,6 @@
 # On starved CPUs, a predictor can fall behind while many nodes join
 
-Status: open. No test reproduces it on demand.
+Status: open. `tests/services/test_sum_distribution.py::test_late_changed_model_is_used_while_the_whole_sum_is_slower` scripts the delays that the logs show.
 
 - **Found by:** [the lifecycle run](../decisions/lifecycle-run.md), in two of its three growths from 5 to 12 nodes. All twelve shared six CPUs with other workloads.
 - **How it showed:** one or two of the old predictors answered 503 (`did not reach version`, `holds no lease`) for 4 to 12 s. The others answered, and the SDK had no failure. No answer was stale.

@@ -114,6 +114,25 @@ async def test_fence_of_a_lost_model_falls_back_to_the_whole_sum(models):
     assert (await cluster.load_version())["max_calls"] > 4
 
 
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="journal/bugs/serving-growth-under-starvation.md")
+@run_in_simulated_time
+async def test_late_changed_model_is_used_while_the_whole_sum_is_slower(models, monkeypatch):
+    def delay_method(name, delay_seconds):
+        method = getattr(sum_loader.SumLoader, name)
+
+        async def call_late(*arguments):
+            await asyncio.sleep(delay_seconds)
+            return await method(*arguments)
+
+        monkeypatch.setattr(sum_loader.SumLoader, name, call_late)
+
+    cluster = await start_cluster(models)
+    delay_method("_fetch_model", 1.5 * sum_loader.CHANGE_TIMEOUT_SECONDS)
+    delay_method("_load_whole_sum", 10)
+    cluster.change_voters([3], [])
+    await asyncio.wait_for(cluster.load_version(), 3 * sum_loader.CHANGE_TIMEOUT_SECONDS)
+
+
 @pytest.mark.parametrize("retrained_count", [2, 20])
 @run_in_simulated_time
 async def test_lost_models_are_named_through_rows_and_roots(models, retrained_count):
