@@ -215,6 +215,7 @@ before the split into subpackages.
 - [The checks of 0.6.0, and what its fixes cost](decisions/release-checks.md)
 - [The independent test of replacements](decisions/identity-test.md)
 - [The independent check of agents, overlays, labels and neural models](decisions/scale-and-models-check.md)
+- [The independent check of operations, pipelines and the faster purge](decisions/operations-and-pipelines-check.md)
 
 ## Measurements of earlier versions
 

@@ -2,6 +2,24 @@
 
 A wrong fault test must be replaced by one as strict. A model that wrote none of these changes compared them with their originals.
 
+## Release 0.8.0, after 64742d8f
+
+The review read each hunk that changes or removes a line in `faults/`, `tests/{simulation,support,control,cluster,system}/` and the tests of the store, the ledger's reads and the agent, up to LAST_COMMIT. It ran no test against its earlier version.
+
+| Tests | Verdict |
+|---|---|
+| The expected failure of an overload without 429 | It must now pass, but in `test_admission_window.py`, at the gateway, where the rule is. No test in CI overloads real gateways. |
+| The expected failure of a wave that every trainer reads | It must now pass. Its successor compares a shard's matches and results with those of the whole index. |
+| `test_overlays.py`, `test_segment_overlays.py`, `test_group_writes.py` | Stricter. The files must equal the new segment, crashes also precede each write and sync, and torn sectors are new. A file system without holes became one without hard links. |
+| `test_rotation.py` | Stricter, with nine secrets, a worker and a damaged file. It no longer starts a node after `retire`; a scenario with a restart of every node then passed. |
+| `test_workers.py`, `test_worker_secrets.py`, `test_certificate_renewal.py`, and `rotate_secrets` in the harness | As strict. A running node now reloads its file, so a test that needs a node to miss a step stops it or gives it a copy. |
+| Tests that gained `--skip-archive-check` | As strict. Each has deleted its archive, which a restore no longer accepts silently. |
+| The simulation's P6 | The allowance after `queued` is the long lease, which is 0 in the old seeds. Those keep their draws. |
+| The planted bug `batches_never_released`, and the invariants of batches | The same bug and conditions on a new structure. |
+| `faults/checks/receipts.py`, and its test | A receipt's key is selected by its fingerprint, so an unknown one is still a violation. The false receipt now states its own format version. |
+
+The reviewer's own changes to `faults/replay` add options, and change no draw of an existing seed. Nobody else has reviewed them, or the search of zstd frames.
+
 ## Release 0.8.0, twenty files again
 
 The review up to d8972ce4 had matched the tests of deleted files mostly by their names. A second model compared the bodies with those at 251309f7, and ran the assertions that had no

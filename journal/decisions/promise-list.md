@@ -40,6 +40,25 @@ operator's commands on real processes. "Not checked" means that only the project
 | Tokens have the tabulated scopes, secrets rotate without a failed request, and TLS covers every port. | Not checked |
 | Zones, workers, nginx, the Open Inference Protocol, metrics and alerts behave as tabulated. | Not checked |
 
+## Added in 0.8.0
+
+[One check](scale-and-models-check.md#new-promises) lists those of agents, labels and neural models. [A second](operations-and-pipelines-check.md) covers these.
+
+| Promise | Check |
+|---|---|
+| A job or a gateway that reads only a part of a large ledger entry applies the same tombstones. | History |
+| A purge in place leaves no byte of an erased record, and loses no other, also after a power loss. | History |
+| A volume counts as replaced only once its node's name runs on another. Seeds never found a second cluster. | Scenario, for duplicate names only |
+| With `per_item`, each valid item is applied, no invalid one is, and each gets its result in order. | Scenario |
+| `expunge consume` commits a message only once it is durable or dead-lettered. A repeat changes nothing, and its log has no id. | Scenario, on a mock broker |
+| The feed has every erasure in each state at least once, from any cursor, across failovers and recoveries. | Scenario |
+| Secrets rotate without a restart or a failed request, and a revoked token is refused on open connections. An erasure keeps its caller and reference, which no log has. | Scenario |
+| gRPC has the scores, the version order and the tokens of HTTP. | Scenario, without TLS |
+| A killed backup damages no other in its bucket. After a successful one, no user remains who was erased more than `--keep-days` before. | Scenario |
+| Two releases run together. Before the finalization the old one reads everything, and after it the old one is refused. | History; scenario |
+| No erasure is acknowledged while a long lease may still serve its records. | Scenario |
+| An overload of erasures gets 429 before the acknowledgment. | Not checked |
+
 ## Where the manual promises less than the brief
 
 - P1 needs three machines and etcd. `expunge up` runs on one.
