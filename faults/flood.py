@@ -81,4 +81,7 @@ async def run_flood(flood: Flood) -> FloodResult:
 
 if __name__ == "__main__":
     resource.setrlimit(resource.RLIMIT_NOFILE, 2 * resource.getrlimit(resource.RLIMIT_NOFILE)[1:])
-    print(msgspec.json.encode(uvloop.run(run_flood(msgspec.json.decode(sys.stdin.read(), type=Flood)))).decode())
+    flood_result = uvloop.run(run_flood(msgspec.json.decode(sys.stdin.read(), type=Flood)))
+    # With PYTHONUNBUFFERED, `print` drops the rest of a partial write to the pipe.
+    with open(sys.stdout.fileno(), "wb", closefd=False) as output:
+        output.write(msgspec.json.encode(flood_result))
