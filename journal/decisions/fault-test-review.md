@@ -4,13 +4,14 @@ A wrong fault test must be replaced by one as strict. A model that wrote none of
 
 ## Release 0.8.0, after 64742d8f
 
-The review read each hunk that changes or removes a line in `faults/`, `tests/{simulation,support,control,cluster,system}/` and the tests of the store, the ledger's reads and the agent, up to LAST_COMMIT. It ran no test against its earlier version.
+The review read each hunk that changes or removes a line in `faults/`, `tests/{simulation,support,control,cluster,system}/` and the tests of the store, the ledger's reads and the agent, up to 3962e1ed. It ran no test against its earlier version.
 
 | Tests | Verdict |
 |---|---|
 | The expected failure of an overload without 429 | It must now pass, but in `test_admission_window.py`, at the gateway, where the rule is. No test in CI overloads real gateways. |
+| The directed fault `fill_waiting_requests` | Unchanged, but **its first 429 now comes from the admission window**, so the leader may fail before the queue of waiting requests is full. Not restored. |
 | The expected failure of a wave that every trainer reads | It must now pass. Its successor compares a shard's matches and results with those of the whole index. |
-| `test_overlays.py`, `test_segment_overlays.py`, `test_group_writes.py` | Stricter. The files must equal the new segment, crashes also precede each write and sync, and torn sectors are new. A file system without holes became one without hard links. |
+| `test_overlays.py`, `test_segment_overlays.py`, `test_group_writes.py` | Stricter. The files must equal the new segment, crashes also precede each write and sync, and torn sectors are new. A file system without holes became one without hard links. Those crashes hit the Python calls; the native ones meet power losses only in the harness. |
 | `test_rotation.py` | Stricter, with nine secrets, a worker and a damaged file. It no longer starts a node after `retire`; a scenario with a restart of every node then passed. |
 | `test_workers.py`, `test_worker_secrets.py`, `test_certificate_renewal.py`, and `rotate_secrets` in the harness | As strict. A running node now reloads its file, so a test that needs a node to miss a step stops it or gives it a copy. |
 | Tests that gained `--skip-archive-check` | As strict. Each has deleted its archive, which a restore no longer accepts silently. |

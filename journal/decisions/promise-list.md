@@ -57,7 +57,7 @@ operator's commands on real processes. "Not checked" means that only the project
 | A killed backup damages no other in its bucket. After a successful one, no user remains who was erased more than `--keep-days` before. | Scenario |
 | Two releases run together. Before the finalization the old one reads everything, and after it the old one is refused. | History; scenario |
 | No erasure is acknowledged while a long lease may still serve its records. | Scenario |
-| An overload of erasures gets 429 before the acknowledgment. | Not checked |
+| An overload of erasures gets 429 before the acknowledgment. | Scenario |
 
 ## Where the manual promises less than the brief
 
