@@ -97,3 +97,8 @@ used 78% of a core over those 6 s. And 2.2 to 2.9 s pass between the last job an
 **The leader's machine lost in a uniform wave: 11.9 s.** I reused the cluster for this, with another seed for new accounts to erase. The machine was cut off between 1.8 and 3.7 s into the wave and then killed, and the next
 leader began at 4.0 s. No prediction failed or was late, and the scores and all audits matched. It is no valid result, because the seed also changes the generated data. The expected record count was therefore wrong, by the 700,766 records that the first part had added
 and by 35,000 more. Recall was reported at 45% of its reference. The messages were of spam campaigns that the model had never seen, so I expect that, but I did not confirm it.
+
+## The fifth run
+
+**The question, written before it:** the fourth run failed one check, filled the disks during the import, and purged slowly. With an earlier compaction, fewer writes for a purge and the last changes to the leader, does the profile pass every
+check? Only these disks and this many machines showed those three.

@@ -4,3 +4,31 @@
 
 `production` was last run with 0.3.0, and [`large`](large-runs.md) costs too much for a run with faults on data that fits its checks. **Do 16 machines meet the targets for a wave and an import, and how long does a wave take when a
 zone is cut off, or the leader's machine is lost?** The answer depends on separate disks and links, and on machines that fail as a whole. A valid run with the leader's loss also shows whether recall really falls then.
+
+0a8a5f5a, two runs on the same machines, 53 core-hours in all. **Both passed every check.** Neither was alternated with an earlier release.
+
+## Without a fault
+
+| 50,000 accounts | New | Adjacent | Uniform |
+|---|---|---|---|
+| **Recovery**, s | 2.4 | 3.5 | **4.1** |
+| Purged, s | 5.8 | 27 | 74 |
+| One erasure acknowledged, p50, s: before the wave; in it | 0.16; 0.30 | 0.19; 0.61 | 0.16; 0.47 |
+| Mean ms of the last job: slot; job; publication; serving | 1,143; 641; 20; 264 | 2,512; 204; 12; 245 | 2,659; 304; 0; 335 |
+
+The import was trained after 200 s, and after 210 s in the second run. It includes one compaction, which disks of 24 GB need. Ingest to vote took 8 to 12 s at p99.
+
+The target of 2.5 s is missed by the jobs: the last of 1,024 starts after 2.7 s, so each of the 128 slots needs a third of a second for one. A job has about 0.14 CPU-seconds. That is the same gap as at `large`, with a quarter of
+the jobs for the leader, so the leader's thread is probably not its only cause. No profile was taken here.
+
+## With faults
+
+| Fault | Shape | Recovery, s | On the cluster's clock | Slowest prediction of the first driver, s |
+|---|---|---|---|---|
+| The leader's zone, 6 of 16 nodes, is cut off 0.5 s into the wave, for 43 s | Adjacent | **17.2** | 6.2 | 0.36 |
+| The leader's machine is cut off 1.1 s into the wave, and then killed | Uniform | **7.8** | 7.6 | 0.26 |
+
+The next leader began 2.1 s after the cut of the zone. The cluster had finished that wave after 6.2 s, but the benchmark's client waits 15 s for a gateway that has fallen silent before it asks another, and so measured 17.2 s. The SDK
+probes a silent gateway after a second, but was not the client here. So the target's own measure is missed, and the client is the next thing to change.
+
+Recall stayed above 99% through the loss of the leader. That supports the explanation of the fall that `large` reported with the wrong seed.
