@@ -28,12 +28,12 @@ Two measurements have no target yet, and are too slow for a wave of 5 s. `erase 
 | The same with the leader's machine killed a second into it; with a zone cut off | 8.5 s; 8 s at production (0.3.0) | 9 s; 9 s | Not measured on real machines. With stand-ins, once each: 5.9 s; 8.0 s at the shape of large, and 9.05 s; 7.9 s at 200 nodes ([entry](decisions/leader-thread.md#faults-in-a-wave)) |
 | Production (its kernels and fixed steps need 1.5 to 1.9 s); with one link at 20 Mbit/s | 4.7-5.2 s; 16-26 s (0.3.0) | 2.5 s; 8 s | Not measured. Five real nodes with 1.2 million records took 4.9 s with such a link ([entry](decisions/leader-thread.md#faults-in-a-wave)) |
 | Wide | 8.4 s | 4 s | **Missed:** 5.4 s (4.2 new, 4.5 adjacent), in one run with every check passing. An earlier run on noisier hosts took 10.8 s and was abandoned ([entry](decisions/wide-runs.md)) |
-| Medium | 1.85-1.95 s | 0.9 s, and a third of Vowpal Wabbit's offline retrain | **Missed:** 1.65-1.76 s against 2.00-2.33 s in alternate runs with the default model; the host delayed two of the old runs ([entry](decisions/job-roofline.md#result)). Its purge is not faster: 41-47 s against 33-53 s. Vowpal Wabbit was not run. |
+| Medium | 1.85-1.95 s | 0.9 s, and a third of Vowpal Wabbit's offline retrain | **Missed** for 0.9 s: 1.33, 1.78 and 1.42 s against 1.91-1.94 s, in alternate runs of the uniform shape; the host delayed the second. Met for Vowpal Wabbit: 0.14-0.17 of its 8.1-11.0 s. Purged in 23-29 s against 41-46 s ([entry](decisions/job-roofline.md#the-last-comparison)). |
 | One erasure acknowledged, p50, at wide and large: quiet; in a wave | 1.5-1.8 s; 1.7-2.2 s (wide) | 0.15 s; 0.5 s | **Missed:** 0.24-0.52 s; 0.90-1.38 s at wide, and 0.83 s; 5.8 s at large |
 | Fleet: acknowledgment p50; wave; the leader's CPU | 20 s, and an election; 21 s at 160 nodes; saturated | 0.3 s; 3 s; half a core | **Missed:** 0.50 s; 4.1 s; 0.97 cores, with no election. One run each ([entry](decisions/leader-thread.md#the-fleet)) |
 | Fleet: 5,000,000 accounts | 59 s at 160 nodes, and an election | 15 s, with none | **Missed:** 15.1 s, with none, in one run |
 | Fleet: wait of a request without a version token | 104 ms | 15 ms | Met: 12.2 ms, in one run |
-| Medium at 100 erasures a second for 15 minutes: purge p99; mean share voting | Up to 311 s; 94% (32 shards, 6 slots) | 30 s; 97% | **Missed** for the purge: 132 s, because the rewrites cannot keep up. Met for the vote: 97.8%. One run of 200 s on a busy host, with an acknowledgment p50 of 1.4 s ([entry](decisions/steady-erasures.md#at-the-medium-size)). |
+| Medium at 100 erasures a second for 15 minutes: purge p99; mean share voting | Up to 311 s; 94% (32 shards, 6 slots) | 30 s; 97% | Met over 2 minutes, not 15: 26.7 s (at most 34.5 s); 97.9%. One run on a busy host, with an acknowledgment p50 of 1.5 s ([entry](decisions/steady-erasures.md#with-rows-cleared-in-place)). |
 | Bytes written to purge 49 users from a production shard, all copies | 100 MB | 20 MB | Met: 6.1 MB at the device for the first purge, and a mean of 8.1 and at most 13.4 over 12 in a row. One store on ext4, times three ([entry](decisions/purge-in-place.md#bytes)). |
 | Import until trained, production | 380 s (0.3.0) | 190 s | Not measured at production. The same records took 93 s at wide, which has four times the disks. A billion took 645 s, in five rounds, before an import [regrouped its records and paused by itself](decisions/bounded-import.md) |
 | Records a second on one gateway core, in Arrow bodies of 100 | 3,800 | 40,000 | Met in one run each, on a busy machine: 43,000 with 21 connections to a gateway, 66,000 with 64, and 10,500 with one ([entry](decisions/small-ingests.md)) |
@@ -48,7 +48,7 @@ Two measurements have no target yet, and are too slow for a wave of 5 s. `erase 
 | Wave recovery, over a plain Hugging Face and PEFT retrain of those shards on the same cores, at equal accuracy | Not measured | 0.5 | Met: at most 0.22, in one run at 22,000 records. PEFT's one untuned epoch was less accurate (0.144 against 0.445), and more would take longer ([entry](decisions/neural-wave.md#against-peft)) |
 | Average precision in 16 shards, over one unsharded fine-tune, on three public sets and three seeds | Not measured | 0.97, and above `subword` | Met over `subword`: Jigsaw 1.025, Davidson 1.049, SpamAssassin 1.003. **Missed** over a fine-tune on Davidson: 0.93. SpamAssassin has 1.00 of one seed's. Jigsaw has no fine-tune, and 0.996 of the encoder in one shard ([entry](decisions/transformer-accuracy.md)) |
 | A fused model of 300 MB: peak memory of a reducer or predictor | 7.7 GB and rising | 2 GB | Predictor 1.83 GB and reducer 1.19 GB on one node; three reducers alone 1.38 GB, and 1.96 GB with one killed ([method](decisions/large-fused-models.md)) |
-| Eight labels with `subword`, over one: wave; prediction | Eight clusters | 2; 1.5 | **Missed** for the wave: 3.1 to 3.9 in CPU time, on six shards of `medium` without load. `index_bits = 16` gives 2.0, but loses 3.5% of the average precision. Met for a request of one text: about 1.1 ([entry](decisions/subword-label-lanes.md)) |
+| Eight labels with `subword`, over one: wave; prediction | Eight clusters | 2; 1.5 | **Missed** for the wave: 3.65 in CPU time and 3.1 in wall time, on six shards of `medium` without load. `index_bits = 16` gave 2.0, but loses 3.5% of the average precision. Met for a request: about 1.1 for one text, and 1.27 for 100 at a low rate; probably nearer 2 for a saturated predictor ([entry](decisions/subword-label-lanes.md#a-second-attempt-at-the-wave)) |
 | On one H200: the share of its bf16 peak in training | Not measured | 20%, with identical bits in two runs | **Not measured**: no GPU was available in seven requests. The trainer had run only in Triton's interpreter, and was removed ([entry](decisions/transformer-arithmetic.md#the-gpu)) |
 
 ## Operation

@@ -139,3 +139,21 @@ For 0.9 s, the trainers and stores may use 16 CPU-seconds together, or 125 ms fo
 
 A job of a wave of new accounts costs the trainer 19 ms and 35 wake-ups, and its three stores 11 ms and 100 wake-ups (`wave_cpu.py --newest-share`, on a busy Intel machine). Half of the stores' wake-ups are the waits of nine fsyncs, and the others the GIL and the thread pools.
 A store now fills, reads and clears a buffer of up to 384 KiB on its event loop, which was not timed by itself. One file for a delta segment and its manifest would save a third of the fsyncs.
+
+## The last comparison
+
+`benchmarks/wave_recovery.py --profile medium --model subword --shapes uniform`, alternately on an otherwise idle virtual machine with 32 AMD EPYC cores. Each run is the first wave after its import. All checks of the clients' history and the
+record count passed. To save time, the recomputation of the scores and the audit were left out, and so were the other shapes. The new version has every change of this release, so the gain is not the job's alone.
+
+| | 0.7.0 (251309f7) | c45747a2 |
+|---|---|---|
+| **Recovery** | 1.91, 1.94, 1.92 s | **1.33, 1.78, 1.42 s** |
+| Purge | 44, 41, 46 s | 23, 24, 29 s |
+| Prediction p99 in the wave | 11, 39, 20 ms | **36, 36, 43 ms** |
+| Import until trained | 54, 43, 44 s | 47, 45, 49 s |
+| Objects after the import | 26.6, 25.5, 26.0 GB | 26.9, 27.2, 26.9 GB |
+| Seconds that the CPUs waited for the host | 12, 3, 2 | 1, 14, not separable |
+| Vowpal Wabbit on all 32 cores, after each new run | | 9.5, 11.0, 8.1 s |
+
+**The target of 0.9 s is missed**, and that of a third of Vowpal Wabbit is met. It read its text format with the 5-grams already computed, from memory (`benchmarks/peers/retraining_worker.py`). Its accuracy was not compared in these runs, and its
+cache of hashed features was not timed. The predictions' p99 in the wave is higher in two of the three pairs, which I have not explained.

@@ -76,3 +76,16 @@ were not run, and a run of the commit before these rules exceeded its time limit
 took 133 MB/s. It is not known whether they waited for the disk, for its pacing or for a CPU. To meet 30 s, either a rewrite takes about 1 s, or more run at once. Try the limit in `_limit_wave_rewrites` first, with a trace of one rewrite.
 
 An acknowledgment by a clean model took a mean of 0.4 s for a slot, 0.4 s for the job and 0.5 s for its publication. With 86 retrains a second the slots were nearly full, and fewer, larger rounds would leave the rewrites more.
+
+## With rows cleared in place
+
+The same benchmark after [the new purge](purge-in-place.md), once for each row, on 32 AMD EPYC cores. Only the first run recomputed the scores and audited. The second checked nothing, and the third the clients' history and the record count. The target's 15 minutes were not run.
+
+| Change | Seconds | Purge, p50; p99 | Rewrites a second, of 8.5 that are due | Mean share voting |
+|---|---|---|---|---|
+| Rows cleared in place | 70 | 20; 40 s | 4.9 | 97.7% |
+| And deletions in their own threads | 40 | 14; 29 s | 6.6 | |
+| And half of the slots, fewer system calls from Python, and gaps of 32 KiB | 120 | 15; **26.7 s**, at most 34.5 | 8.5 | 97.9% |
+
+A trace of the second run showed a rewrite of 50 ms of CPU that took 0.7 s, so six at once could not keep up. A store used 0.85 cores, and its threads waited for the GIL after each system call: verifying a segment took 6 ms, and clearing one 13 ms,
+of which its sync took 3.5. No function had more than 15% of the GIL's time. The rewrites now keep up, so a longer run should not drift. The rest of the p99 beyond the period of 15 s is not traced. In the last run the CPUs waited up to 99 s for the host.
