@@ -14,9 +14,9 @@ The review read each hunk that changes or removes a line in `faults/`, `tests/{s
 | `test_overlays.py`, `test_segment_overlays.py`, `test_group_writes.py` | Stricter. The files must equal the new segment, crashes also precede each write and sync, and torn sectors are new. A file system without holes became one without hard links. Those crashes hit the Python calls; the native ones meet power losses only in the harness. |
 | `test_rotation.py` | Stricter, with nine secrets, a worker and a damaged file. It no longer starts a node after `retire`; a scenario with a restart of every node then passed. |
 | `test_workers.py`, `test_worker_secrets.py`, `test_certificate_renewal.py`, and `rotate_secrets` in the harness | As strict. A running node now reloads its file, so a test that needs a node to miss a step stops it or gives it a copy. |
-| Tests that gained `--skip-archive-check` | As strict. Each has deleted its archive, which a restore no longer accepts silently. |
+| Tests that gained `--skip-archive-check` | As strict. Each has deleted its archive, which a restore, or a start beside a used bucket prefix, no longer accepts silently. In `test_old_archives.py`, a copy that chooses `"none"` now needs the flag too. |
 | The simulation's P6 | The allowance after `queued` is the long lease, which is 0 in the old seeds. Those keep their draws. |
-| The planted bug `batches_never_released`, and the invariants of batches | The same bug and conditions on a new structure. |
+| The planted bugs `batches_never_released`, `purge_ignores_users_of_batches` and `erasure_without_routes_names_no_shard`, and the invariants of batches | The same bugs, properties and seeds on a new structure. `test_shard_state.py` lets the matrix assign two new fields, and no other. |
 | `faults/checks/receipts.py`, and its test | A receipt's key is selected by its fingerprint, so an unknown one is still a violation. The false receipt now states its own format version. |
 
 The reviewer's own changes to `faults/replay` add options, and change no draw of an existing seed. Nobody else has reviewed them, or the search of zstd frames.

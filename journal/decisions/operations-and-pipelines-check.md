@@ -31,12 +31,15 @@ usually runnable, so no time here is a measurement. Each row names its commit, a
 | 5f314beb | 9311 | Small entries, ensembles, padded records | 20 | 923 | Every promise held. |
 | 46f898f7 | 9313 | As 9308, with 4 nodes and slow disks | 26 | 551 | Every promise held. |
 | 8bf72f01 | 9314 | The harness's own settings, 5 nodes, a worker; the loss of most disks, and a missed deadline | 11 | 420 | Every promise held. |
+| 3962e1ed | 9315 | The harness's own settings, 5 nodes; a flood, a rotation, and a restore across one | 3 | 917 | Every promise held, after the fix of the flood. |
+| 6cbcf12e | 9316 | Padded records, corrections, a worker | 20 | 457 | Every promise held. |
 | a81243d5 | 9303 | `faults.replay`: **partitions under TLS** | 6 | 276 | 162 voters and 1,526 predictions recomputed. No violation. |
 | a3ef34ef | 9305 | Lists of 6,000 ids, labels; partitions, ledgers and reducers | 14 | 628 | 1,171 and 3,257. No violation. |
 | d74d4a6c | 9304 | **A `TorchModel`** with dropout and two labels, S3; partitions | 10 | 449 | 286 and 3,032. No violation. |
 | 9a58d9b1 | 9307 | **Two releases** in turn, S3, labels | 16 | 697 | 611 and 5,129. No violation. |
 | 43c3969b | 9309 | 10,000 initial records, and an ensemble of two shards with labels; stores and trainers | 12 | 474 | 185 and 948, of 60 versions of each ensemble. No violation. |
 | 2230bd9e | 9312 | A tiny transformer with its subword branch, lists of 6,000 ids | 8 | 84 | 87 and 359, of 25 versions. No violation. |
+| 3ea757fa | 9317 | S3, labels, lists of 6,000 ids; partitions | 8 | 468 | 402 and 2,842. No violation. |
 
 The harness ran with `--shipped-defaults`, except where a row says otherwise.
 
@@ -78,7 +81,7 @@ The 154 scripts that had shown the bugs of 0.3.0 ran at a81243d5. A few that set
 | `crashing_jobs_are_not_reported` | No longer applies | It counts crashes of the trainer, and a plug-in now crashes only its own process. The health had `jobs_failing` throughout. |
 | `rollback_across_directory_move`, `snapshot_elsewhere_ignores_absent_archive` | No longer apply | The start at another path is refused without `--moved`. `tests/system/test_cluster_identity.py` has both with the flag. |
 | The two `rehearsal_on_removed_nodes_...` | No longer apply | A test restore needs `--copy` and its own id. `test_copy_on_two_replaced_machines_gets_its_own_prefix_and_archive` is the port. |
-| `large_ensembles_crash_leader`, `voter_pages_exceed_transaction_limit` | **Not decided** | Their 16,384 shards did not train in time on shared cores. `tests/storage/metadata/test_largest_version.py` commits that version. |
+| `large_ensembles_crash_leader`, `voter_pages_exceed_transaction_limit` | **Not decided** | Their 16,384 shards did not train in time on shared cores. A second attempt of the latter was stopped after 240 s. `tests/storage/metadata/test_largest_version.py` commits that version. |
 
 ## Not covered
 
