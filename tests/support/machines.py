@@ -114,7 +114,12 @@ class MachineCluster:
     def list_processes(self, role: str, names: Iterable[str]) -> list[psutil.Process]:
         supervisors = [psutil.Process(self.supervisors[name].pid) for name in names]
         descendants = [process for supervisor in supervisors for process in supervisor.children(recursive=True)]
-        return [process for process in descendants if f"/{role}" in get_process_label(process)]
+        processes = []
+        for process in descendants:
+            with suppress(psutil.NoSuchProcess, IndexError):  # A process that has ended has no command line.
+                if f"/{role}" in get_process_label(process):
+                    processes.append(process)
+        return processes
 
     def kill_nodes(self, *names: str) -> None:
         supervisors = [psutil.Process(self.supervisors[name].pid) for name in names]
