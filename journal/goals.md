@@ -9,13 +9,13 @@ The earlier goals are in the entries for [0.2.0](decisions/goals-0.2.0.md) and [
 | Measure | Released | Target | Now |
 |---|---|---|---|
 | Known bugs that lose data or answer wrongly | 16 of 29 known issues, and more unlisted | None | Met. Cases that no program can decide remain as [stated limits](../docs/known-issues.md). |
-| The whole of CI | 17 to 23 minutes | 10 minutes, three times in a row | **Missed:** 14 min 33 s, and 11 min 14 s in the next run. It was 9 min 15 s to 9 min 53 s before the work on scale and models ([runs](decisions/ci-duration.md)) |
-| CPU time of a three-node start | 24 s | 5 s | Met: 2.6 s ([fork server](decisions/fork-server.md)) |
+| The whole of CI | 17 to 23 minutes | 10 minutes, three times in a row | **Missed:** 11 min 13 s, with one failure, and other work on four cores for its first three minutes ([runs](decisions/ci-duration.md)) |
+| CPU time of a three-node start | 24 s | 5 s | Met: 4.3-4.6 s on a busy machine, and 2.6 s before the work on scale and models ([entry](decisions/ci-duration.md)) |
 | The scheduler's queues; constants | 13; 57 | 1; 20 | One fair queue, with an instance for each kind of slot; 20 for jobs. With the 6 for fences and the 2 for versions it is 28, which **misses** the target, and publication has 13 more ([entry](decisions/leader-thread.md#the-schedulers-constants)) |
 | The first ensemble as a special case | 49 lines | None | **Missed:** about 30 ([what remains](decisions/migrations.md)) |
-| README; largest page of the manual; changelog | 13 KB; 24 KB; 47 KB | 3 KB; 8 KB; 10 KB | 2.7 KB; under 8 KB; **12 KB** |
+| README; largest page of the manual; changelog | 13 KB; 24 KB; 47 KB | 3 KB; 8 KB; 10 KB | Met: 2.8 KB; under 8 KB; 9.6 KB |
 | A newcomer deploys, erases a list and restores from the manual | Not tried | Yes | Met in [a model-run test](decisions/manual-test.md), without systemd and with one guess |
-| Lines of source | 65,400 | None | 79,300 |
+| Lines of source | 65,400 | None | 85,400 |
 
 Two measurements have no target yet, and are too slow for a wave of 5 s. `erase --file` takes 1.4 to 5.3 CPU-seconds to read and check 500,000 rows on a busy machine, where it took
 5 to 15 ([entry](decisions/wave-admission.md)). Each ingest now waits for a write to the ledger archive, which adds 1 to 4 ms on a local disk and is not measured with a bucket.
@@ -24,18 +24,18 @@ Two measurements have no target yet, and are too slow for a wave of 5 s. `erase 
 
 | Measure | Released | Target | Now |
 |---|---|---|---|
-| **Wave recovery, large** | Not run. 500,000 accounts took 14.8 s on `wide` | **5 s** | **Missed:** 22.5 s for new accounts, and the next wave cost the leader its term. The run was stopped, and did not pass its checks ([entry](decisions/large-runs.md)) |
-| The same with the leader's machine killed a second into it; with a zone cut off | 8.5 s; 8 s at production (0.3.0) | 9 s; 9 s | Not measured on real machines. With stand-ins, once each: 5.9 s; 8.0 s at the shape of large, and 9.05 s; 7.9 s at 200 nodes ([entry](decisions/leader-thread.md#faults-in-a-wave)) |
-| Production (its kernels and fixed steps need 1.5 to 1.9 s); with one link at 20 Mbit/s | 4.7-5.2 s; 16-26 s (0.3.0) | 2.5 s; 8 s | Not measured. Five real nodes with 1.2 million records took 4.9 s with such a link ([entry](decisions/leader-thread.md#faults-in-a-wave)) |
-| Wide | 8.4 s | 4 s | **Missed:** 5.4 s (4.2 new, 4.5 adjacent), in one run with every check passing. An earlier run on noisier hosts took 10.8 s and was abandoned ([entry](decisions/wide-runs.md)) |
+| **Wave recovery, large** | Not run. 500,000 accounts took 14.8 s on `wide` | **5 s** | **Missed:** 7.3 s and 6.8 s in two complete runs. Neither counts: 106 and 39,126 of about 100 million predictions took over 1 s. Every other check passed ([entry](decisions/large-runs.md#the-fourth-run)) |
+| The same with the leader's machine killed a second into it; with a zone cut off | 8.5 s; 8 s at production (0.3.0) | 9 s; 9 s | **Missed** at large: 11.9 s for the leader's machine, in a run that does not count; the zone was not run. At production, in one checked run: 7.8 s; **17.2 s**, of which the cluster needed 6.2 and the benchmark's client waited for a silent gateway ([entry](decisions/production-runs.md#with-faults)) |
+| Production (its kernels and fixed steps need 1.5 to 1.9 s); with one link at 20 Mbit/s | 4.7-5.2 s; 16-26 s (0.3.0) | 2.5 s; 8 s | **Missed:** 4.1 s (2.4 new, 3.5 adjacent), in one run with every check passing ([entry](decisions/production-runs.md)). The slow link is not measured at this size; five real nodes with 1.2 million records took 4.9 s ([entry](decisions/leader-thread.md#faults-in-a-wave)) |
+| Wide | 8.4 s | 4 s | **Missed:** 5.4 s (4.2 new, 4.5 adjacent), in one run with every check passing, before the changes that took large from 22.5 s to 7 ([entry](decisions/wide-runs.md)) |
 | Medium | 1.85-1.95 s | 0.9 s, and a third of Vowpal Wabbit's offline retrain | **Missed** for 0.9 s: 1.33, 1.78 and 1.42 s against 1.91-1.94 s, in alternate runs of the uniform shape; the host delayed the second. Met for Vowpal Wabbit: 0.14-0.17 of its 8.1-11.0 s. Purged in 23-29 s against 41-46 s ([entry](decisions/job-roofline.md#the-last-comparison)). |
-| One erasure acknowledged, p50, at wide and large: quiet; in a wave | 1.5-1.8 s; 1.7-2.2 s (wide) | 0.15 s; 0.5 s | **Missed:** 0.24-0.52 s; 0.90-1.38 s at wide, and 0.83 s; 5.8 s at large |
+| One erasure acknowledged, p50, at wide and large: quiet; in a wave | 1.5-1.8 s; 1.7-2.2 s (wide) | 0.15 s; 0.5 s | **Missed:** 0.24-0.52 s; 0.90-1.38 s at wide, and 0.35-0.92 s; 1.2-1.8 s at large. At production it is 0.16-0.19 s; 0.30-0.61 s |
 | Fleet: acknowledgment p50; wave; the leader's CPU | 20 s, and an election; 21 s at 160 nodes; saturated | 0.3 s; 3 s; half a core | **Missed:** 0.50 s; 4.1 s; 0.97 cores, with no election. One run each ([entry](decisions/leader-thread.md#the-fleet)) |
 | Fleet: 5,000,000 accounts | 59 s at 160 nodes, and an election | 15 s, with none | **Missed:** 15.1 s, with none, in one run |
 | Fleet: wait of a request without a version token | 104 ms | 15 ms | Met: 12.2 ms, in one run |
 | Medium at 100 erasures a second for 15 minutes: purge p99; mean share voting | Up to 311 s; 94% (32 shards, 6 slots) | 30 s; 97% | Met over 2 minutes, not 15: 26.7 s (at most 34.5 s); 97.9%. One run on a busy host, with an acknowledgment p50 of 1.5 s ([entry](decisions/steady-erasures.md#with-rows-cleared-in-place)). |
 | Bytes written to purge 49 users from a production shard, all copies | 100 MB | 20 MB | Met: 6.1 MB at the device for the first purge, and a mean of 8.1 and at most 13.4 over 12 in a row. One store on ext4, times three ([entry](decisions/purge-in-place.md#bytes)). |
-| Import until trained, production | 380 s (0.3.0) | 190 s | Not measured at production. The same records took 93 s at wide, which has four times the disks. A billion took 645 s, in five rounds, before an import [regrouped its records and paused by itself](decisions/bounded-import.md) |
+| Import until trained, production | 380 s (0.3.0) | 190 s | **Missed:** 200 s and 210 s. A billion records took 231 and 250 s at large, in one round ([entry](decisions/bounded-import.md)) |
 | Records a second on one gateway core, in Arrow bodies of 100 | 3,800 | 40,000 | Met in one run each, on a busy machine: 43,000 with 21 connections to a gateway, 66,000 with 64, and 10,500 with one ([entry](decisions/small-ingests.md)) |
 
 ## A neural model
@@ -60,3 +60,10 @@ Two measurements have no target yet, and are too slow for a wave of 5 s. `erase 
 | Restarts to rotate a certificate; a token, for each node | 1; 3 | None | Met: no node restarts for [certificates](decisions/certificate-reload.md) or [tokens](decisions/secret-reload.md). For `internal_token`, each managed etcd member restarts by itself at each step |
 | Copies moved by adding a node, over the minimum | 34 at 200 nodes | 1.5 | Met: 1.00 with three zones or none, and at most 1.10 with four; a removal at most 1.41 ([the stored placement](decisions/stored-placement.md)) |
 | The SDK's median, with a local predictor and others 150 ms away | 153 ms | 3 ms | Met: 0.46 to 0.61 ms in three runs ([entry](decisions/near-predictors.md)) |
+
+## Pipelines
+
+| Measure | Released | Target | Now |
+|---|---|---|---|
+| Records and erasures a second through one consumer | No consumer | 15,000; 1,000 | Met on librdkafka's mock cluster, in two of three runs; in the third, on a busy host, records lagged 10 s. **Missed** if each erasure has its own `reference`: 11,700; 690 ([entry](decisions/kafka-consumer.md)) |
+| A gRPC prediction, beside HTTP and Triton | No gRPC | Twice as fast as the best peer | **Missed:** 777-875 µs, against 53-67 and 185-248 ([entry](decisions/grpc.md)) |

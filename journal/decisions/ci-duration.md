@@ -259,5 +259,9 @@ Two of its three failures led to fixes here:
 
 | Symptom | Cause | Fix |
 |---|---|---|
-| `expunge worker` imported NumPy too early | The check of the long lease imports the scheduler, and so the state's entities. | They import NumPy in its one use. |
+| `expunge worker` imported NumPy too early | The check of the long lease imports the scheduler, and so the state's entities. | The check has moved beside the scheduler, which that command does not import. |
 | Version 20000001 after a restart at version 4 | By the numbers, the loser of the first election had read the winner's reservation, and reserved the next range. No version repeats, but one range was wasted. The logs were not kept. | A controller checks its position again before it reserves a range. A test forces that order. |
+
+### Nearly idle
+
+With other work on four cores for its first three minutes, CI took **11 min 13 s**, of which the tests had 10 min 14 s. The arithmetic had predicted 9. Its one failure was a test's listing of processes, which met the predictor that the test had just killed.

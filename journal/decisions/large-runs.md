@@ -102,3 +102,21 @@ and by 35,000 more. Recall was reported at 45% of its reference. The messages we
 
 **The question, written before it:** the fourth run failed one check, filled the disks during the import, and purged slowly. With an earlier compaction, fewer writes for a purge and the last changes to the leader, does the profile pass every
 check? Only these disks and this many machines showed those three.
+
+3ea757fa, 150 core-hours, 24 drivers. The hosts took 1 to 32% of the CPU time. **It too was complete, and failed the same check:** two drivers had 4,580 and 34,546 predictions over 1 s, within 0.7 s and 4.3 s, and none failed. The p99
+of those two drivers' own delay before sending was 0.27 and 1.3 s, and no other driver had a late prediction, so I blame their machines. Recall stayed above 99%, the scores equalled independent training, and all audits matched.
+
+The import took 250 s. One node reported `disk_full`, in four samples 5 s or more apart, where 25 had.
+
+| 500,000 accounts | New | Adjacent | Uniform |
+|---|---|---|---|
+| **Recovery**, s | 6.6 | 6.4 | **6.8** |
+| Purged, s | 37 | 72 | 96 |
+| One erasure acknowledged, p50, s: before the wave; in it | 0.92; 1.57 | 0.53; 1.40 | 0.59; 1.76 |
+| Mean ms of the wave: ledger; enforcement; commit; load; leases; report | 851; 3,593; 343; 788; 245; 419 | 362; 4,619; 333; 420; 182; 241 | 373; 4,498; 270; 887; 235; 308 |
+| The same, for the last job: slot; job; publication; serving | 2,525; 574; 495; 1,185 | 3,428; 1,130; 60; 806 | 2,804; 1,167; 528; 1,291 |
+
+New accounts took 2 s longer than in the fourth run, and the other shapes 0.5 to 1 s less. The machines differ, so these two runs do not show what the last changes gained.
+
+**What is left.** The last job still ends about 4.5 s into the wave, and 1.7 to 2.3 s follow. For the check, one driver in about ten stalls in a run. A run could choose its drivers among spare machines by their steal time,
+or a driver could hand its schedule to another when it falls behind. The limit itself must stay.
