@@ -6,5 +6,5 @@ Status: open. `tests/services/test_sum_distribution.py::test_late_changed_model_
 - **How it showed:** one or two of the old predictors answered 503 (`did not reach version`, `holds no lease`) for 4 to 12 s. The others answered, and the SDK had no failure. No answer was stale.
 - **What the logs show:** the changed models of one version missed `CHANGE_TIMEOUT_SECONDS`, so the predictor asked for a whole sum. That needs the reducers of the seven new nodes, which were still starting. Each later
   version waited for that sum for 1 s, and then asked for another, until the reducers answered `4 other sums are in progress`. The predictor stayed at one version for 11 s.
-- **Not known:** whether it happens when each node has its own CPUs. `python -m faults.lifecycle --phases grow` on an idle machine would show that.
+- **On 32 idle CPUs** it did not happen, in one run.
 - **Candidates, both untried:** keep waiting for the changed models beside the whole sum, or leave a node out of the sums until it is ready.

@@ -14,7 +14,7 @@ harness's workload and with its checker. `faults/README.md` has the phases.
 
 ## Runs
 
-All ran on six CPUs that two other workloads shared, on a machine with a load average of 60 to 370.
+The first five ran on six CPUs that two other workloads shared, on a machine with a load average of 60 to 370.
 
 | Seed; phases | SDK predictions failed | Direct ones that had to be answered, and were not | Lost, wrong or unpurged | Then |
 |---|---|---|---|---|
@@ -23,15 +23,16 @@ All ran on six CPUs that two other workloads shared, on a machine with a load av
 | 3; rotate, replace | 0 | 0 of 16,560 | None, but the run ended when a node exited | [The product was fixed](../bugs/etcd-join-asks-a-lagging-peer.md) |
 | 0; all | 0 of 10,966 | 64 of 82,422 | None of 2,222 erasures | One more search left the clients' process |
 | 0; all | 0 of 11,869 | 156 of 85,760 | None of 2,248 erasures | |
+| 0; all, on 32 idle CPUs | 0 | 0; with the SDK's, 89,397 had to be answered | None of 1,836 erasures | |
 
-**No run has passed every check.** The two complete ones replaced ten machines, added seven, drained seven, rotated every secret and upgraded, with no operator's step. The SDK never failed,
+**Only the run on idle CPUs passed every check.** Nothing was fixed before it, so it shows that the failures need starved CPUs, and not that they are gone. Its longest acknowledgment took 26 s.
+
+The two complete runs on six CPUs replaced ten machines, added seven, drained seven, rotated every secret and upgraded, with no operator's step. The SDK never failed,
 nothing was lost, and every erasure was purged. But single predictors missed requests, all of them while eleven or twelve nodes ran on the six CPUs. In the replacements, rotations and upgrades of those two runs, no predictor missed one.
 
 - **During the growth**, predictors returned 503 or timed out: 58 and 68 requests. That is [an open bug](../bugs/serving-growth-under-starvation.md).
 - **During a drain**, six and nine predictors missed requests in the same second: 6 and 88. The clients' process was stalling at that time, for 1 to 3 s with 0.1 to 0.6 s of CPU time, so the record cannot say whether the predictors were late.
 - The longest acknowledgment took 95 s, in the same phase. With five nodes it took up to 27 s. Some of that is the client's: it waits 12 s for a gateway at a vanished address.
-
-The next step is the same command on an idle machine.
 
 **In the first two runs, the timeouts that were examined were the harness's own.** In those seconds its clients sent nothing, even a failed name lookup took 4 s, and the leader logged its progress every second. Disk searches
 held the GIL, and listings of processes and `sync` ran on the event loop. They moved to another process and to threads. No limit, rate or check changed, and the log now reports each stall of the clients.
