@@ -9,7 +9,7 @@ The earlier goals are in the entries for [0.2.0](decisions/goals-0.2.0.md) and [
 | Measure | Released | Target | Now |
 |---|---|---|---|
 | Known bugs that lose data or answer wrongly | 16 of 29 known issues, and more unlisted | None | Met. Cases that no program can decide remain as [stated limits](../docs/known-issues.md). |
-| The whole of CI | 17 to 23 minutes | 10 minutes, three times in a row | 9 min 16 s on an idle machine. The run before it took 11 min 13 s, beside other work for its first three minutes ([runs](decisions/ci-duration.md)) |
+| The whole of CI | 17 to 23 minutes | 10 minutes, three times in a row | **Missed:** one run passed in 9 min 16 s on an idle machine. The next took 12 minutes on a slower host, and two tests had races ([runs](decisions/ci-duration.md)) |
 | CPU time of a three-node start | 24 s | 5 s | Met: 4.3-4.6 s on a busy machine, and 2.6 s before the work on scale and models ([entry](decisions/ci-duration.md)) |
 | The scheduler's queues; constants | 13; 57 | 1; 20 | One fair queue, with an instance for each kind of slot; 20 for jobs. With the 6 for fences and the 2 for versions it is 28, which **misses** the target, and publication has 13 more ([entry](decisions/leader-thread.md#the-schedulers-constants)) |
 | The first ensemble as a special case | 49 lines | None | **Missed:** about 30 ([what remains](decisions/migrations.md)) |

@@ -267,3 +267,6 @@ Two of its three failures led to fixes here:
 With other work on four cores for its first three minutes, CI took **11 min 13 s**, of which the tests had 10 min 14 s. The arithmetic had predicted 9. Its one failure was a test's listing of processes, which met the predictor that the test had just killed.
 
 8a5a0f3e then passed in **9 min 16 s** on an idle machine, with 224 CPU-minutes where that run had 260. The tests had 8 min 38 s, and the simulations ended before them.
+
+The same source then took about 12 minutes and 266 CPU-minutes, while the host took a tenth of the CPU time. Two tests failed by races of their own. A search of a running node's disk met a directory that etcd had just deleted, and now
+lists again. The status page showed two batches for one ingest, presumably because the SDK had duplicated the slow request; that test now sends one plain request.

@@ -22,8 +22,11 @@ def create_canary(user_id: str, slice_offset: int = 1) -> Record:
 
 
 def read_files(directory: Path, pattern: str = "**/*") -> dict[Path, bytes]:
-    contents = {}
-    for path in directory.glob(pattern):
+    contents, paths = {}, None
+    while paths is None:
+        with contextlib.suppress(FileNotFoundError):  # A running node has deleted a directory during the listing.
+            paths = list(directory.glob(pattern))
+    for path in paths:
         with contextlib.suppress(FileNotFoundError, IsADirectoryError):
             contents[path] = path.read_bytes()
     return contents

@@ -3,6 +3,7 @@
 import shutil
 import signal
 
+import msgspec
 import pytest
 from playwright.sync_api import expect, sync_playwright
 
@@ -189,8 +190,9 @@ def test_page_shows_the_batches_of_a_first_import(start_cluster, page):
     sign_in(page, description.monitor_token)
     records = create_records()
     cluster.signal_processes(signal.SIGSTOP, role="trainer")
-    with cluster.create_client() as client:
-        client.ingest(records)
+    # The SDK would duplicate a slow request, and so create a second batch.
+    body = msgspec.to_builtins({"records": records})
+    assert send_request(description.gateway_urls[0], "POST", "/v1/records", description.token, body).status == 200
     expect(page.locator("#summary")).to_contain_text("0 records, and 1 batch(es) that await training")
     expect(page.locator("#warnings")).to_contain_text("No shard has been trained yet")
     cluster.signal_processes(signal.SIGCONT)
