@@ -1,12 +1,19 @@
 """A pytest plug-in that starts the longest tests first, so that parallel workers finish at about the same time.
 
+The real-time tests check deadlines, or that no request fails, against the wall clock. They are spread over the run, and
+have a higher CPU priority than the other tests.
+
 `scripts/test --record-durations` updates tests/durations.json for the test files that ran. A stale file changes only
 the order of the tests. It lists every test file, so that the tests of a new one start early.
 """
 
 import json
+import os
 from collections import Counter, defaultdict
+from collections.abc import Generator
+from contextlib import suppress
 from pathlib import Path
+from typing import NamedTuple
 
 import pytest
 
@@ -14,6 +21,23 @@ DURATIONS_PATH = Path(__file__).parents[1] / "durations.json"
 MIN_RECORDED_SECONDS = 5
 # The estimate for each test of a file that DURATIONS_PATH does not list.
 UNKNOWN_TEST_SECONDS = 30
+REAL_TIME_DIRECTORIES = ("tests/faults/", "tests/benchmarks/")
+# The scheduler's weight is 9 times that of nice 15, at which scripts/test runs the other tests.
+REAL_TIME_NICENESS = 5
+# The real-time tests start within this fraction of the run, so that none of them ends last.
+REAL_TIME_RUN_FRACTION = 0.75
+
+
+class WorkUnit(NamedTuple):
+    items: list[pytest.Item]
+    estimated_seconds: int
+    is_real_time: bool
+
+
+def is_real_time_test(item: pytest.Item) -> bool:
+    return item.nodeid.startswith(REAL_TIME_DIRECTORIES) or hasattr(
+        getattr(item, "module", None), "run_checked_traffic"
+    )
 
 
 def get_work_unit(item: pytest.Item) -> str:
@@ -30,6 +54,21 @@ def estimate_seconds(item: pytest.Item, file_durations: dict[str, dict[str, int]
     return file_durations[path].get(name, MIN_RECORDED_SECONDS if file_durations[path] else 0)
 
 
+def order_units(units: list[WorkUnit], worker_count: int) -> list[WorkUnit]:
+    """Merge the real-time units and the others, each longest first, so that both advance at a constant ratio."""
+    positions: list[tuple[float, WorkUnit]] = []
+    for is_real_time, run_fraction in ((True, REAL_TIME_RUN_FRACTION), (False, 1)):
+        selected = [unit for unit in units if unit.is_real_time == is_real_time]
+        total_seconds, preceding_seconds = max(1, sum(unit.estimated_seconds for unit in selected)), 0
+        for unit in sorted(selected, key=lambda unit: -unit.estimated_seconds):
+            positions.append((run_fraction * preceding_seconds / total_seconds, unit))
+            preceding_seconds += unit.estimated_seconds
+    ordered = [unit for _, unit in sorted(positions, key=lambda entry: entry[0])]
+    # Each worker receives two units at the start. The second is one of the shortest, or two long ones would queue.
+    first, others = ordered[:worker_count], ordered[worker_count:]
+    return [*first, *others[-worker_count:], *others[:-worker_count]]
+
+
 def pytest_addoption(parser: pytest.Parser) -> None:
     parser.addoption("--record-durations", action="store_true", help=f"update tests/{DURATIONS_PATH.name}")
 
@@ -39,14 +78,27 @@ def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Item
     if not hasattr(config, "workerinput"):
         return  # A serial run keeps the file order, in which each module-scoped fixture is set up once.
     file_durations = json.loads(DURATIONS_PATH.read_text())
-    units: dict[str, list[pytest.Item]] = defaultdict(list)
+    groups: dict[str, list[pytest.Item]] = defaultdict(list)
     for item in items:
-        units[get_work_unit(item)].append(item)
-    ordered = sorted(units.values(), key=lambda unit: -sum(estimate_seconds(item, file_durations) for item in unit))
-    # Each worker receives two units at the start. The second is one of the shortest, or two long ones would queue.
-    count = config.workerinput["workercount"]
-    longest, others = ordered[:count], ordered[count:]
-    items[:] = [item for unit in (*longest, *others[-count:], *others[:-count]) for item in unit]
+        groups[get_work_unit(item)].append(item)
+    units = [
+        WorkUnit(group, sum(estimate_seconds(item, file_durations) for item in group), is_real_time_test(group[0]))
+        for group in groups.values()
+    ]
+    items[:] = [item for unit in order_units(units, config.workerinput["workercount"]) for item in unit.items]
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_protocol(item: pytest.Item) -> Generator[None, object, object]:
+    """The threads and processes that a test or its fixtures start inherit the priority. Only root may raise it."""
+    niceness = os.getpriority(os.PRIO_PROCESS, 0)
+    if is_real_time_test(item):
+        with suppress(PermissionError):
+            os.setpriority(os.PRIO_PROCESS, 0, min(niceness, REAL_TIME_NICENESS))
+    try:
+        return (yield)
+    finally:
+        os.setpriority(os.PRIO_PROCESS, 0, max(niceness, os.getpriority(os.PRIO_PROCESS, 0)))
 
 
 def pytest_terminal_summary(terminalreporter: pytest.TerminalReporter, config: pytest.Config) -> None:

@@ -1,0 +1,35 @@
+"""The order and the CPU priority that tests/support/scheduling.py gives the tests."""
+
+import os
+import subprocess
+import sys
+
+from tests.support.fault_runs import REPOSITORY_DIRECTORY
+from tests.support.scheduling import REAL_TIME_NICENESS, WorkUnit, order_units
+
+NICENESS_TEST = """
+import os
+def test_niceness():
+    assert os.getpriority(os.PRIO_PROCESS, 0) == {}
+"""
+
+
+def test_real_time_units_are_spread_over_the_first_three_quarters():
+    real_time_units = [WorkUnit([], 100 - index, True) for index in range(20)]
+    other_units = [WorkUnit([], 50, False)] * 100
+    ordered = order_units([*other_units, *reversed(real_time_units)], worker_count=10)
+    assert len(ordered) == 120
+    assert [unit for unit in ordered if unit.is_real_time] == real_time_units
+    assert sum(unit.is_real_time for unit in ordered[:10]) == 2
+    assert not any(unit.is_real_time for unit in ordered[105:])
+
+
+def test_only_real_time_tests_run_at_a_higher_priority(tmp_path):
+    expected_niceness = {"faults": REAL_TIME_NICENESS if os.geteuid() == 0 else 19, "system": 19}
+    for name, niceness in expected_niceness.items():
+        (tmp_path / "tests" / name).mkdir(parents=True)
+        (tmp_path / "tests" / name / f"test_{name}.py").write_text(NICENESS_TEST.format(niceness))
+    command = ["nice", "-n", "39", sys.executable, "-m", "pytest", "-p", "tests.support.scheduling"]
+    environment = os.environ | {"PYTHONPATH": str(REPOSITORY_DIRECTORY), "PYTEST_DISABLE_PLUGIN_AUTOLOAD": "1"}
+    result = subprocess.run(command, cwd=tmp_path, env=environment, capture_output=True, text=True)
+    assert "2 passed" in result.stdout, result.stdout
