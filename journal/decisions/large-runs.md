@@ -120,3 +120,8 @@ New accounts took 2 s longer than in the fourth run, and the other shapes 0.5 to
 
 **What is left.** The last job still ends about 4.5 s into the wave, and 1.7 to 2.3 s follow. For the check, one driver in about ten stalls in a run. A run could choose its drivers among spare machines by their steal time,
 or a driver could hand its schedule to another when it falls behind. The limit itself must stay.
+
+## The sixth run
+
+**The question, written before it:** what do the slots wait for during half of a wave, and which machines are last in the 2 s after it? Every node records its jobs, its sums and its CPU, disk and network use. On loopback the slots
+do not wait, and `production` has a quarter of the jobs and a third of the machines that a version must reach. The drivers are those with the least steal time among some spare machines.
