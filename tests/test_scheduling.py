@@ -1,12 +1,16 @@
-"""The order and the CPU priority that tests/support/scheduling.py gives the tests."""
+"""The order, the admission and the CPU priority that tests/support/scheduling.py gives the tests."""
 
 import os
 import subprocess
 import sys
 
+import pytest
+
+from tests.support.admission import Load, admit_test, measure_load
 from tests.support.fault_runs import REPOSITORY_DIRECTORY
 from tests.support.scheduling import REAL_TIME_NICENESS, WorkUnit, order_units
 
+OVERLOAD = Load(runnable_threads_per_core=5, idle_fraction=0)
 NICENESS_TEST = """
 import os
 def test_niceness():
@@ -33,3 +37,26 @@ def test_only_real_time_tests_run_at_a_higher_priority(tmp_path):
     environment = os.environ | {"PYTHONPATH": str(REPOSITORY_DIRECTORY), "PYTEST_DISABLE_PLUGIN_AUTOLOAD": "1"}
     result = subprocess.run(command, cwd=tmp_path, env=environment, capture_output=True, text=True)
     assert "2 passed" in result.stdout, result.stdout
+
+
+@pytest.mark.parametrize("spare_load", [Load(1, 0), Load(5, 0.2)])
+def test_overloaded_machine_admits_only_the_reserved_slots(tmp_path, spare_load):
+    loads = [OVERLOAD] * 5 + [spare_load, OVERLOAD]
+
+    def admit_next_test():
+        return admit_test(tmp_path, min_running_count=2, measure_load=lambda: loads.pop(0))
+
+    with admit_next_test():
+        with admit_next_test():
+            assert len(loads) == 5
+            with admit_next_test():
+                assert loads == [OVERLOAD]
+        with admit_next_test():
+            assert loads == []
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="the load comes from /proc/stat")
+def test_measured_load_includes_the_measuring_thread():
+    load = measure_load()
+    assert load.runnable_threads_per_core >= 1 / os.cpu_count()
+    assert load.idle_fraction <= 1

@@ -9,13 +9,16 @@ the order of the tests. It lists every test file, so that the tests of a new one
 
 import json
 import os
+import sys
 from collections import Counter, defaultdict
-from collections.abc import Generator
-from contextlib import suppress
+from collections.abc import Generator, Iterator
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import NamedTuple
 
 import pytest
+
+from tests.support.admission import admit_test
 
 DURATIONS_PATH = Path(__file__).parents[1] / "durations.json"
 MIN_RECORDED_SECONDS = 5
@@ -26,6 +29,9 @@ REAL_TIME_DIRECTORIES = ("tests/faults/", "tests/benchmarks/")
 REAL_TIME_NICENESS = 5
 # The real-time tests start within this fraction of the run, so that none of them ends last.
 REAL_TIME_RUN_FRACTION = 0.75
+# Under --limit-load, this fraction of the workers run long tests whatever the load.
+MIN_RUNNING_FRACTION = 0.25
+_STARTS_LONG_UNIT = pytest.StashKey[bool]()
 
 
 class WorkUnit(NamedTuple):
@@ -71,6 +77,7 @@ def order_units(units: list[WorkUnit], worker_count: int) -> list[WorkUnit]:
 
 def pytest_addoption(parser: pytest.Parser) -> None:
     parser.addoption("--record-durations", action="store_true", help=f"update tests/{DURATIONS_PATH.name}")
+    parser.addoption("--limit-load", action="store_true", help="delay long tests while the machine is overloaded")
 
 
 @pytest.hookimpl(trylast=True)
@@ -85,20 +92,33 @@ def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Item
         WorkUnit(group, sum(estimate_seconds(item, file_durations) for item in group), is_real_time_test(group[0]))
         for group in groups.values()
     ]
+    for unit in units:
+        unit.items[0].stash[_STARTS_LONG_UNIT] = unit.estimated_seconds > MIN_RECORDED_SECONDS
     items[:] = [item for unit in order_units(units, config.workerinput["workercount"]) for item in unit.items]
 
 
-@pytest.hookimpl(wrapper=True)
+@pytest.hookimpl(wrapper=True, tryfirst=True)  # The wait for admission precedes the timer of pytest-timeout.
 def pytest_runtest_protocol(item: pytest.Item) -> Generator[None, object, object]:
-    """The threads and processes that a test or its fixtures start inherit the priority. Only root may raise it."""
-    niceness = os.getpriority(os.PRIO_PROCESS, 0)
-    if is_real_time_test(item):
-        with suppress(PermissionError):
-            os.setpriority(os.PRIO_PROCESS, 0, min(niceness, REAL_TIME_NICENESS))
-    try:
+    config = item.config
+    with ExitStack() as contexts:
+        if config.getoption("limit_load") and sys.platform == "linux" and item.stash.get(_STARTS_LONG_UNIT, False):
+            min_running_count = max(2, int(MIN_RUNNING_FRACTION * config.workerinput["workercount"]))
+            contexts.enter_context(admit_test(Path(config.option.basetemp).parent, min_running_count))
+        if is_real_time_test(item):
+            contexts.enter_context(raise_priority(REAL_TIME_NICENESS))
         return (yield)
+
+
+@contextmanager
+def raise_priority(niceness: int) -> Iterator[None]:
+    """The threads and processes that start in the block inherit the priority. Only root may raise it."""
+    previous_niceness = os.getpriority(os.PRIO_PROCESS, 0)
+    with suppress(PermissionError):
+        os.setpriority(os.PRIO_PROCESS, 0, min(previous_niceness, niceness))
+    try:
+        yield
     finally:
-        os.setpriority(os.PRIO_PROCESS, 0, max(niceness, os.getpriority(os.PRIO_PROCESS, 0)))
+        os.setpriority(os.PRIO_PROCESS, 0, max(previous_niceness, os.getpriority(os.PRIO_PROCESS, 0)))
 
 
 def pytest_terminal_summary(terminalreporter: pytest.TerminalReporter, config: pytest.Config) -> None:
