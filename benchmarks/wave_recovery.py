@@ -72,7 +72,14 @@ async def measure_wave(
         reports = await asyncio.to_thread(stop_shared_load, drivers, shape, list_acknowledgments(history))
         result = summarize_wave(history) | {"gateway_retry_count": gateway.retry_count}
         result["predictions"]["other_drivers"] = [report.predictions for report in reports]
-        print_progress(f"{shape}: {json.dumps(select_main_figures(result))}")
+        result["slow_periods"] += [
+            {"driver_index": index} | period
+            for index, report in enumerate(reports, 1)
+            for period in report.slow_periods
+        ]
+        print_progress(
+            f"{shape}: start_unix_time={result['start_unix_time']} {json.dumps(select_main_figures(result))}"
+        )
         print_progress(f"{shape}: {json.dumps(result['stages'])}")
 
         status = history.settled_status

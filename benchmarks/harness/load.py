@@ -22,6 +22,7 @@ SOURCE_FILE = Path(__file__).with_name("load_generator.c")
 REQUESTS_PER_THREAD_SECOND = 20_000
 # `status` is 0 without a reply, and `sent_at` is 0 for a request that timed out before a connection was free.
 # `score` is that of the request's first message, whose index is `message_index`.
+# `lacked_connection` means that its thread had no idle connection at some time between its schedule and its send.
 RECORD_DTYPE = np.dtype(
     [
         ("scheduled_at", "i8"),
@@ -33,6 +34,7 @@ RECORD_DTYPE = np.dtype(
         ("status", "u2"),
         ("voter_count", "u2"),
         ("attempt_count", "u2"),
+        ("lacked_connection", "?"),
     ]
 )
 
@@ -52,8 +54,10 @@ class LoadOptions:
     is_sequential: bool = False
     has_version_token: bool = True
     timeout_seconds: float = 10
-    # Above 0, a failed request is retried on another URL, and one that is unresponsive for this long is hedged.
+    # Above 0, a failed request is retried on another URL, and each silence of this length adds one of two hedges.
     hedge_seconds: float = 0
+    # Below 0, the generator precedes the other processes of its machine, if it may raise its priority.
+    niceness: int = 0
     # The authority of the servers' certificates. `https` URLs require it.
     ca_file: str | None = field(default_factory=lambda: os.environ.get("EXPUNGE_CA_FILE"))
 
@@ -90,6 +94,7 @@ class LoadGenerator:
         if schemes == {"https"}:
             self._environment["CA_FILE"] = options.ca_file
         self._arguments = [
+            *(("nice", "-n", options.niceness) if options.niceness else ()),
             executable,
             body_file,
             options.rate,
@@ -118,6 +123,9 @@ class LoadGenerator:
             self._process.kill()
         self._output.close()
         self._directory.cleanup()
+
+    def get_pid(self) -> int:
+        return self._process.pid
 
     def end_schedule(self) -> None:
         self._process.stdin.close()
@@ -154,6 +162,7 @@ def summarize_requests(records: np.ndarray) -> dict[str, float]:
     return summarize_seconds((records["replied_at"] - records["scheduled_at"]) / 1e9) | {
         "failed_count": len(records) - answered_count,
         "retried_count": int(np.count_nonzero(records["attempt_count"] > 1)),
+        "lacked_connection_count": int(np.count_nonzero(records["lacked_connection"])),
         "answered_per_second": round(answered_count * 1e9 / int(np.ptp(records["replied_at"]))),
         "send_delay_p99_ms": summarize_seconds((sent["sent_at"] - sent["scheduled_at"]) / 1e9).get("p99_ms", math.nan),
     }

@@ -2,6 +2,7 @@
 //
 // Each thread draws Poisson arrival times and sends each request on an idle keep-alive connection. A request that
 // finds none waits, and keeps its scheduled time. Every scheduled request yields one Record on standard output.
+// The main thread writes those, so that no sending thread waits for a lock or for new pages of the output.
 //
 // The real-time checks rely on two orderings: sent_at is read before the version token is loaded and the request is
 // written, and replied_at is read after the reply is received and the token is raised.
@@ -21,15 +22,19 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/epoll.h>
+#include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/timerfd.h>
 #include <sys/uio.h>
 #include <time.h>
 #include <unistd.h>
 
-enum { REPLY_BYTES = 64 * 1024, HEAD_BYTES = 1024, OUTPUT_RECORDS = 1024, MAX_EVENTS = 256 };
+enum { REPLY_BYTES = 64 * 1024, HEAD_BYTES = 1024, MAX_EVENTS = 256 };
 enum { MIN_SLEEP_NS = 50000, SCAN_INTERVAL_NS = 5000000, BACKOFF_NS = 50000000, CONNECT_NS = 200000000 };
 enum { ACCEPT_NS = 250000, HANDSHAKE_NS = 6000000, TLS_RECORD_BYTES = 16 * 1024 };
+enum { OUTPUT_BUFFER_SECONDS = 10, MIN_OUTPUT_RECORDS = 1024, OUTPUT_INTERVAL_US = 10000 };
+// As in expunge.client: MAX_CONCURRENT_ATTEMPTS and SUSPICION_SECONDS.
+enum { MAX_CONCURRENT_ATTEMPTS = 3, SUSPICION_NS = 1000000000 };
 
 // The layout matches RECORD_DTYPE in load.py. Times are CLOCK_MONOTONIC nanoseconds. Status 0 means no reply.
 typedef struct __attribute__((packed)) {
@@ -37,6 +42,7 @@ typedef struct __attribute__((packed)) {
     double score;
     uint32_t message_index;
     uint16_t status, voter_count, attempt_count;
+    bool lacked_connection;
 } Record;
 
 typedef struct Connection {
@@ -44,8 +50,8 @@ typedef struct Connection {
     SSL *tls;                      // NULL while closed, and without TLS.
     struct Target *target;
     struct Connection *next_idle;
-    struct Connection *hedge;      // The other connection that carries the same request.
-    bool is_busy, is_superseded;   // Superseded: the hedge was answered first, so this reply is discarded.
+    struct Connection *earlier, *later;  // The adjacent running attempts of the same request.
+    bool is_busy, is_superseded;   // Superseded: another attempt was answered first, so this reply is discarded.
     int64_t attempt_started_at;
     Record record;
     size_t head_size, written_size, reply_size;
@@ -57,24 +63,27 @@ typedef struct Target {
     struct addrinfo *address;
     Connection *first_idle, *last_idle;
     int64_t backoff_until, answered_at;
+    int64_t suspect_until;         // 0 while healthy. A suspect target gets one trial request after this time.
 } Target;
 
 typedef struct {
     pthread_t thread;
-    int epoll, connection_count, busy_count, retry_count, output_count;
+    int epoll, connection_count, busy_count, retry_count;
     unsigned next_target;
     unsigned short random_state[3];
     size_t next_body;
     int64_t next_scheduled_at;
+    int64_t exhausted_at;          // When a due request last found no idle connection.
     Target *targets;
     Connection *connections;
     Record *retries;               // New requests wait while this is not empty, so connection_count bounds it.
-    Record output[OUTPUT_RECORDS];
+    Record *output;                // A ring buffer of output_capacity records.
+    _Atomic size_t recorded_count, written_count;
 } Worker;
 
 static struct iovec *bodies;
 static double *cumulative_weights;
-static size_t body_count;
+static size_t body_count, output_capacity;
 static const char *request_head;
 static SSL_CTX *tls_context;
 static double rate, zipf_exponent;
@@ -82,6 +91,7 @@ static int thread_count, target_count;
 static bool is_sequential, has_version_token, has_failover;
 static int64_t timeout_ns, hedge_ns;
 static _Atomic int64_t stop_at, highest_version;
+static _Atomic int running_count;
 
 static void require(bool condition, const char *operation) {
     if (!condition) {
@@ -97,15 +107,15 @@ static int64_t read_clock(void) {
 }
 
 static void flush_records(Worker *worker) {
-    size_t count = worker->output_count;
-    require(fwrite(worker->output, sizeof(Record), count, stdout) == count, "write records");
-    worker->output_count = 0;
+    for (size_t end = worker->recorded_count; worker->written_count < end; worker->written_count++)
+        require(fwrite(&worker->output[worker->written_count % output_capacity], sizeof(Record), 1, stdout), "write records");
 }
 
 static void write_record(Worker *worker, Record record) {
     record.replied_at = read_clock();
-    worker->output[worker->output_count++] = record;
-    if (worker->output_count == OUTPUT_RECORDS) flush_records(worker);
+    while (worker->recorded_count - worker->written_count == output_capacity) usleep(OUTPUT_INTERVAL_US);
+    worker->output[worker->recorded_count % output_capacity] = record;
+    worker->recorded_count++;
 }
 
 static void open_connection(Worker *worker, Connection *connection) {
@@ -171,36 +181,61 @@ static Connection *take_idle(Target *target) {
     return connection;
 }
 
-// Return an idle connection to the next target in rotation, or NULL.
+// Return an idle connection to the next target in rotation, or NULL. A suspect one gets its trial, or is the fallback.
 static Connection *acquire_connection(Worker *worker, int64_t now) {
+    Target *fallback = NULL;
     for (int count = 0; count < target_count; count++) {
         Target *target = &worker->targets[worker->next_target++ % target_count];
-        if (is_available(target, now)) return take_idle(target);
+        if (!is_available(target, now)) continue;
+        if (now >= target->suspect_until) {
+            if (target->suspect_until) target->suspect_until = now + SUSPICION_NS;
+            return take_idle(target);
+        }
+        if (!fallback) fallback = target;
     }
-    return NULL;
+    worker->next_target++;
+    return fallback ? take_idle(fallback) : NULL;
 }
 
-// A request has one hedge at a time, so it goes to the target that answered last: several may be unreachable.
-static Connection *acquire_hedge(Worker *worker, const Target *excluded, int64_t now) {
+// Count the attempts from `connection` back to the first one that go to `target`, or to any if that is NULL.
+static int count_attempts(const Connection *connection, const Target *target) {
+    return connection ? (!target || connection->target == target) + count_attempts(connection->earlier, target) : 0;
+}
+
+// A hedge goes to the target that answered last, because several may be unreachable.
+static Connection *acquire_hedge(Worker *worker, const Connection *newest, int64_t now) {
     Target *best = NULL;
     for (Target *target = worker->targets; target < worker->targets + target_count; target++)
-        if (target != excluded && is_available(target, now) && (!best || target->answered_at > best->answered_at)) best = target;
+        if (!count_attempts(newest, target) && is_available(target, now) && (!best || target->answered_at > best->answered_at))
+            best = target;
     return best ? take_idle(best) : NULL;
 }
 
 static void finish_attempt(Worker *worker, Connection *connection, int status) {
     bool is_retryable = has_failover && (status == 0 || status == 429 || status >= 500);
-    Connection *hedge = connection->hedge;
+    Connection *earlier = connection->earlier, *later = connection->later;
+    Target *target = connection->target;
+    int64_t now = read_clock();
     connection->record.status = status;
-    if (is_retryable) connection->target->backoff_until = read_clock() + BACKOFF_NS;
-    else connection->target->answered_at = read_clock();
-    if (hedge) {
-        hedge->hedge = NULL;
-        hedge->is_superseded = !is_retryable;
+    if (is_retryable) {
+        target->backoff_until = now + BACKOFF_NS;
+        target->suspect_until = now + SUSPICION_NS;
+        if (!connection->is_superseded && !earlier && !later) worker->retries[worker->retry_count++] = connection->record;
+    } else {
+        target->answered_at = now;
+        if (!connection->is_superseded) {
+            target->suspect_until = 0;
+            for (Connection *other = later; other; other = other->later) other->is_superseded = true;
+            for (Connection *other = earlier; other; other = other->earlier) {
+                other->is_superseded = true;
+                other->target->suspect_until = now + SUSPICION_NS;
+            }
+            write_record(worker, connection->record);
+        }
     }
-    if (!connection->is_superseded && !is_retryable) write_record(worker, connection->record);
-    if (!connection->is_superseded && is_retryable && !hedge) worker->retries[worker->retry_count++] = connection->record;
-    connection->hedge = NULL;
+    if (earlier) earlier->later = later;
+    if (later) later->earlier = earlier;
+    connection->earlier = connection->later = NULL;
     connection->is_busy = connection->is_superseded = false;
     worker->busy_count--;
     append_idle(connection);
@@ -283,12 +318,12 @@ static void scan_connections(Worker *worker, int64_t now) {
         if (!connection->is_busy) continue;
         if (now - connection->record.scheduled_at > timeout_ns) {
             close_connection(worker, connection);
-        } else if (has_failover && !connection->hedge && !connection->is_superseded &&
-                   now - connection->attempt_started_at > hedge_ns) {
-            Connection *hedge = acquire_hedge(worker, connection->target, now);
+        } else if (has_failover && !connection->later && !connection->is_superseded &&
+                   now - connection->attempt_started_at > hedge_ns && count_attempts(connection, NULL) < MAX_CONCURRENT_ATTEMPTS) {
+            Connection *hedge = acquire_hedge(worker, connection, now);
             if (!hedge) continue;
-            connection->hedge = hedge;
-            hedge->hedge = connection;
+            connection->later = hedge;
+            hedge->earlier = connection;
             start_attempt(worker, hedge, connection->record);
         }
     }
@@ -311,6 +346,7 @@ static bool has_more_requests(const Worker *worker) {
 
 static Record take_scheduled_request(Worker *worker) {
     Record record = {.scheduled_at = worker->next_scheduled_at, .score = NAN};
+    record.lacked_connection = worker->exhausted_at >= record.scheduled_at;
     record.message_index = is_sequential ? worker->next_body : draw_zipf_index(worker);
     worker->next_body += thread_count;
     worker->next_scheduled_at += -log1p(-erand48(worker->random_state)) * 1e9 * thread_count / rate;
@@ -323,7 +359,10 @@ static void send_due_requests(Worker *worker, int64_t now) {
         int64_t scheduled_at = is_retry ? worker->retries[worker->retry_count - 1].scheduled_at : worker->next_scheduled_at;
         bool is_expired = now - scheduled_at > timeout_ns;
         Connection *connection = is_expired ? NULL : acquire_connection(worker, now);
-        if (!connection && !is_expired) return;
+        if (!connection && !is_expired) {
+            worker->exhausted_at = now;
+            return;
+        }
         Record record = is_retry ? worker->retries[--worker->retry_count] : take_scheduled_request(worker);
         if (connection) start_attempt(worker, connection, record);
         else write_record(worker, record);
@@ -335,10 +374,13 @@ static void *run_worker(void *argument) {
     int timer = timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK);
     require(epoll_ctl(worker->epoll, EPOLL_CTL_ADD, timer, &(struct epoll_event){EPOLLIN, {NULL}}) == 0, "timerfd");
     int64_t wake_at = 0, scan_at = 0;
+    bool is_scan_postponed = false;
     while (has_more_requests(worker) || worker->busy_count > 0 || worker->retry_count > 0) {
         int64_t now = read_clock();
         if (now >= scan_at) {
-            scan_connections(worker, now);
+            // After a stall of this thread, the replies that have arrived are read before their requests are hedged.
+            is_scan_postponed = !is_scan_postponed && now > scan_at + SCAN_INTERVAL_NS;
+            if (!is_scan_postponed) scan_connections(worker, now);
             scan_at = now + SCAN_INTERVAL_NS;
         }
         send_due_requests(worker, now);
@@ -358,7 +400,7 @@ static void *run_worker(void *argument) {
             if (connection->is_busy) write_request(worker, connection);
         }
     }
-    flush_records(worker);
+    running_count--;
     return NULL;
 }
 
@@ -392,6 +434,9 @@ static void initialize_worker(Worker *worker, int worker_index, long seed, int c
     worker->targets = calloc(target_count, sizeof(Target));
     worker->connections = calloc(worker->connection_count, sizeof(Connection));
     worker->retries = calloc(worker->connection_count, sizeof(Record));
+    int flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE;
+    worker->output = mmap(NULL, output_capacity * sizeof(Record), PROT_READ | PROT_WRITE, flags, -1, 0);
+    require(worker->output != MAP_FAILED, "mmap");
     for (int index = 0; index < target_count; index++) {
         struct addrinfo hints = {.ai_socktype = SOCK_STREAM};
         char *host = addresses[2 * index], *port = addresses[2 * index + 1];
@@ -422,7 +467,8 @@ int main(int argument_count, char **arguments) {
         return 2;
     }
     rate = atof(arguments[2]);
-    thread_count = atoi(arguments[4]);
+    running_count = thread_count = atoi(arguments[4]);
+    output_capacity = MIN_OUTPUT_RECORDS + OUTPUT_BUFFER_SECONDS * rate / thread_count;
     zipf_exponent = atof(arguments[7]);
     is_sequential = atoi(arguments[8]);
     has_version_token = atoi(arguments[9]);
@@ -459,7 +505,11 @@ int main(int argument_count, char **arguments) {
         workers[index].next_scheduled_at = started_at;
         require(pthread_create(&workers[index].thread, NULL, run_worker, &workers[index]) == 0, "pthread_create");
     }
-    for (int index = 0; index < thread_count; index++) pthread_join(workers[index].thread, NULL);
+    for (bool is_running = true; is_running;) {
+        usleep(OUTPUT_INTERVAL_US);
+        is_running = running_count > 0;
+        for (int index = 0; index < thread_count; index++) flush_records(&workers[index]);
+    }
     require(fflush(stdout) == 0, "write records");
     return 0;
 }

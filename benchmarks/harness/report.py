@@ -7,6 +7,7 @@ from typing import Any
 import numpy as np
 
 from benchmarks.harness.checks import select_answered
+from benchmarks.harness.driver_stalls import describe_slow_periods
 from benchmarks.harness.gateway import ErasureTrace, list_state_times
 from benchmarks.harness.load import summarize_requests, summarize_seconds
 from benchmarks.harness.machine_usage import FIGURES, summarize_usage
@@ -73,6 +74,7 @@ def summarize_wave(history: WaveHistory) -> dict[str, Any]:
         "median_commit_ms": round(status.median_commit_seconds * 1000, 3),
         "harness_cpu_share": round(history.harness_cpu_share, 3),
         "predictions": {"quiet": summarize_requests(quiet), "during_wave": summarize_requests(during_wave)},
+        "slow_periods": describe_slow_periods(predictions, history.driver_samples),
         "slots": summarize_slots(history, started_at, recovered_at),
         "wave_erasures": summarize_erasures(history.wave),
         "lone_erasures_quiet": summarize_erasures(

@@ -7,6 +7,7 @@ from collections.abc import Sequence
 from msgspec import Struct
 
 from benchmarks.harness import checks
+from benchmarks.harness.driver_stalls import describe_slow_periods, sample_driver
 from benchmarks.harness.drivers import DriverGroup
 from benchmarks.harness.load import summarize_requests
 from benchmarks.harness.profiles import Profile
@@ -18,6 +19,7 @@ MAX_CLOCK_OFFSET_NS = 100_000_000
 
 class LoadReport(Struct):
     predictions: dict[str, float]
+    slow_periods: list[dict[str, float]]
     violations: list[str]
 
 
@@ -38,7 +40,8 @@ def stop_shared_load(
 def send_shared_load(profile: Profile, token: str, messages: list[str], drivers: DriverGroup, shape: str) -> None:
     predictor_urls = drivers.wait_for_value(f"{shape}-predictors", list[str])
     profile = dataclasses.replace(profile, seed=profile.seed + drivers.index)
-    with create_prediction_load(profile, predictor_urls, token, messages, profile.timeout_seconds) as load:
+    load = create_prediction_load(profile, predictor_urls, token, messages, profile.timeout_seconds)
+    with load, sample_driver(load.get_pid()) as samples:
         drivers.publish_value(f"{shape}-started", True)
         acknowledgments = drivers.wait_for_value(f"{shape}-acknowledgments", list[checks.Acknowledgment])
         records = load.stop()
@@ -47,7 +50,8 @@ def send_shared_load(profile: Profile, token: str, messages: list[str], drivers:
     if profile.max_prediction_seconds:
         violations += checks.check_latency(records, profile.max_prediction_seconds)
     violations = [f"driver {drivers.index}: {violation}" for violation in violations]
-    drivers.publish_value(f"{shape}-load", LoadReport(summarize_requests(records), violations))
+    report = LoadReport(summarize_requests(records), describe_slow_periods(records, samples), violations)
+    drivers.publish_value(f"{shape}-load", report)
 
 
 def shift_times(acknowledgments: Sequence[checks.Acknowledgment], offset_ns: int) -> list[checks.Acknowledgment]:

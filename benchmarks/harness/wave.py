@@ -15,6 +15,7 @@ import msgspec
 import numpy as np
 
 from benchmarks.harness.dataset import Dataset
+from benchmarks.harness.driver_stalls import DriverSample, sample_driver
 from benchmarks.harness.gateway import ErasureTrace, GatewayClient, encode_erasure
 from benchmarks.harness.load import LoadGenerator, LoadOptions, create_predict_bodies
 from benchmarks.harness.machine_usage import Scrapes, scrape_gateways
@@ -26,6 +27,7 @@ from expunge.api import ClusterStatus, IngestResult
 from expunge.formats import ErasureState
 
 WARM_UP_SECONDS = 1
+DRIVER_NICENESS = -10
 STATUS_INTERVAL_SECONDS = 0.25
 # A status reply has a report of each store that is up to this old.
 STORE_REPORT_SECONDS = 1
@@ -61,6 +63,7 @@ class WaveHistory:
     # The load generator's records of the wave, if it was sent as single requests.
     single_requests: np.ndarray | None = None
     predictions: np.ndarray = field(init=False)
+    driver_samples: list[DriverSample] = field(default_factory=list)
     settled_status: ClusterStatus = field(init=False)
     # The CPU time of this process for each second of the run.
     harness_cpu_share: float = 0
@@ -89,6 +92,8 @@ def create_prediction_load(
         connection_count=profile.connections,
         has_version_token=profile.version_token,
         hedge_seconds=profile.hedge_seconds,
+        # A single driver may share its machine with the cluster, which it must not preempt.
+        niceness=DRIVER_NICENESS if profile.driver_count > 1 else 0,
     )
     return LoadGenerator(predictor_urls, token, create_predict_bodies(messages, profile.messages_per_request), options)
 
@@ -134,7 +139,11 @@ class WaveRun:
         )
         started_at, initial_cpu_seconds = time.monotonic(), time.process_time()
         stop_requests, stop_sampling = asyncio.Event(), asyncio.Event()
-        with load, run_autoscalers(profile, self._gateway.endpoints) as worker_machines:
+        with (
+            load,
+            sample_driver(load.get_pid()) as history.driver_samples,
+            run_autoscalers(profile, self._gateway.endpoints) as worker_machines,
+        ):
             async with asyncio.timeout(profile.timeout_seconds), asyncio.TaskGroup() as sampling:
                 # Sampling outlasts the requests, because their last records reach the vote after them.
                 sampling.create_task(repeat_at_rate(self._sample_status, 1 / STATUS_INTERVAL_SECONDS, stop_sampling))

@@ -1,16 +1,20 @@
 """The load generator, against predictors that the tests script."""
 
 import asyncio
+import os
+import signal
 import socket
 import sys
+from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable
-from contextlib import asynccontextmanager
+from contextlib import AsyncExitStack, asynccontextmanager
 
 import numpy as np
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
+from benchmarks.harness.driver_stalls import describe_slow_periods, sample_driver
 from benchmarks.harness.load import LoadGenerator, LoadOptions, create_predict_bodies
 
 pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="the load generator uses epoll")
@@ -101,6 +105,48 @@ async def test_hedge_avoids_a_second_unresponsive_predictor() -> None:
             urls = [healthy_url, *(f"http://127.0.0.1:{server.getsockname()[1]}" for server in (first, second))]
             records = await run_load(urls, hedge_seconds=0.05, timeout_seconds=5, connection_count=96)
     assert set(records["status"].tolist()) == {200}
+
+
+async def test_third_attempt_answers_a_request_whose_first_two_are_held() -> None:
+    attempt_counts: Counter[bytes] = Counter()
+    is_finished = asyncio.Event()
+
+    async def answer_third_attempt(request: web.BaseRequest) -> web.Response:
+        body = await request.read()
+        attempt_counts[body] += 1
+        if attempt_counts[body] == 3:
+            return await answer_prediction(request)
+        if attempt_counts[body] < 3:
+            await is_finished.wait()
+        return await refuse_prediction(request)
+
+    async with AsyncExitStack() as servers:
+        urls = [await servers.enter_async_context(serve_handler(answer_third_attempt)) for _ in range(4)]
+        options = {"is_sequential": True, "hedge_seconds": 0.05, "timeout_seconds": 20, "connection_count": 48}
+        records = await run_load(urls, create_predict_bodies(MESSAGES[:4]), **options)
+        is_finished.set()
+    assert records["status"].tolist() == [200] * 4
+
+
+async def test_slow_period_shows_a_stopped_generator() -> None:
+    has_request = asyncio.Event()
+
+    async def signal_request(request: web.BaseRequest) -> web.Response:
+        has_request.set()
+        return await answer_prediction(request)
+
+    async with serve_handler(signal_request) as url:
+        options = LoadOptions(rate=200, max_seconds=10**6, connection_count=4)
+        load = LoadGenerator([url], "secret", create_predict_bodies(MESSAGES), options)
+        with load, sample_driver(load.get_pid()) as samples:
+            await has_request.wait()
+            os.kill(load.get_pid(), signal.SIGSTOP)
+            await asyncio.sleep(1.5)
+            os.kill(load.get_pid(), signal.SIGCONT)
+            records = await asyncio.to_thread(load.stop)
+    period = describe_slow_periods(records, samples)[0]
+    assert period["max_send_delay_seconds"] > 0.5 > period["cpu_seconds"]
+    assert period["lacked_connection_count"] > 0
 
 
 async def test_requests_to_a_timed_out_predictor_time_out() -> None:
