@@ -20,7 +20,7 @@ no request waited for one.
 ## Fix
 
 A request that would fail after a step starts a renewal, and waits up to 1 s for it. So do queued requests. The step
-still ends the lease, and nothing is scored without one.
+still ends the lease, and nothing is scored without one. [A later fix](serving-lease-ends-before-its-renewal.md) made that the rule for every end of a lease, with 2 s.
 
 ## Cost
 

@@ -172,7 +172,7 @@ async def test_model_is_read_from_a_peer_after_a_local_read_error(tmp_path, monk
 
 @pytest.mark.parametrize("min_version", [None, 0])
 async def test_request_waits_for_the_renewal_after_a_forward_clock_step(tmp_path, monkeypatch, min_version):
-    monkeypatch.setattr(rounds, "CLOCK_STEP_TIMEOUT_SECONDS", 20)
+    monkeypatch.setattr(rounds, "RENEWAL_TIMEOUT_SECONDS", 20)
     async with start_predictor(tmp_path) as running:
         monkeypatch.setattr(LEASE_CLOCK, "_read_wall_clock", lambda: time.time() + 31)
         assert (await running.predict_texts(min_version=min_version)).status == 200

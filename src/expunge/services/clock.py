@@ -1,4 +1,4 @@
-"""The clocks that time leases (I5)."""
+"""The clocks that time leases (I5), and the waits for them."""
 
 import asyncio
 import contextlib
@@ -66,6 +66,25 @@ class LeaseClock:
         step_seconds, self._hardware_clock_offset = offset - self._hardware_clock_offset, offset
         if step_seconds > MIN_HARDWARE_CLOCK_STEP_SECONDS:
             self._skipped_seconds += step_seconds
+
+
+class RunningClock:
+    """Measures the time in which this process ran, so that no timeout expires within a pause of the process.
+
+    A gap between two readings counts as `max_gap_seconds` at most, so the owner must read the clock more often.
+    """
+
+    def __init__(self, max_gap_seconds: float, now: float) -> None:
+        self._max_gap_seconds = max_gap_seconds
+        self._last_time = now
+        self._running_seconds = 0.0
+
+    def read_time(self, now: float) -> float:
+        """`now` is the time of the clock that includes the pauses."""
+        if now > self._last_time:
+            self._running_seconds += min(now - self._last_time, self._max_gap_seconds)
+            self._last_time = now
+        return self._running_seconds
 
 
 LEASE_CLOCK = LeaseClock()

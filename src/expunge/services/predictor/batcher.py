@@ -102,8 +102,9 @@ class PredictionBatcher:
         lease, now = self._lease, read_lease_clock()
         groups = list(self._new_groups.values())
         self._new_groups.clear()
+        running_time = self._rounds.running_clock.read_time(now)
         for group in groups:
-            group.arrival_round_number = lease.started_round_number
+            group.arrival_round_number, group.arrival_running_time = lease.started_round_number, running_time
         new_group_count = len(groups)
         if self._has_state_changed:
             groups = self._waiting_groups + groups
@@ -145,7 +146,7 @@ class PredictionBatcher:
         if not definition.is_ready:
             group.refuse_requests(UnpromotedEnsembleError(f"ensemble {name} is still being built"))
         elif loaded is None or loaded.served.version < group.admitted_version:
-            if is_promoted or now - group.arrived_at < self._limits.timeout_seconds:
+            if is_promoted or not self._has_timed_out(group, now):
                 self._defer_group(group, now)
             else:
                 group.refuse_requests(UnpromotedEnsembleError(f"this predictor has not loaded ensemble {name}"))
@@ -157,13 +158,16 @@ class PredictionBatcher:
                 self._named_queues = {key: queues.get(key) or self._create_queue(ensemble_name=key) for key in names}
             self._named_queues[name].submit_groups([group], now)
 
+    def _has_timed_out(self, group: RequestGroup, now: float) -> bool:
+        return self._rounds.running_clock.read_time(now) - group.arrival_running_time >= self._limits.timeout_seconds
+
     def _defer_group(self, group: RequestGroup, now: float) -> bool:
         """Make `group` wait and return True, or refuse it."""
-        limits = self._limits
+        limits, has_timed_out = self._limits, self._has_timed_out(group, now)
         error: ExpungeError
-        if not self._lease.is_held(now) and not self._rounds.renew_after_clock_step():
+        if not self._lease.is_held(now) and (has_timed_out or not self._rounds.request_renewal(now)):
             error = NO_LEASE_ERROR
-        elif now - group.arrived_at >= limits.timeout_seconds and not self._rounds.renew_after_clock_step():
+        elif has_timed_out:
             target = "the latest served version" if group.min_version is None else f"version {group.min_version}"
             error = UnavailableError(f"this predictor did not reach {target} in {limits.timeout_seconds} s")
         elif self.waiting_request_count >= limits.max_request_count or self._waiting_body_bytes > limits.max_body_bytes:

@@ -48,6 +48,8 @@ class RequestGroup:
     requests: list[tuple[Responder, int, int, int, Encoder]] = field(default_factory=list)
     inputs: list[Any] = field(default_factory=list)
     arrival_round_number: int = 0
+    # `arrived_at` on `RoundRunner.running_clock`.
+    arrival_running_time: float = 0
     # None stands for the promoted ensemble.
     ensemble_name: str | None = None
     # The version that was applied when the lease admitted the group. A named ensemble must reach it.

@@ -10,8 +10,9 @@ from collections.abc import Callable
 from expunge.control.quorum.grantor import LeaseReply
 from expunge.control.quorum.lease import Lease, Round
 from expunge.services.agent.client import AgentGrantorClient
-from expunge.services.clock import LEASE_CLOCK, read_clock, read_lease_clock
+from expunge.services.clock import RunningClock, read_lease_clock
 from expunge.services.grantor.client import MAX_CLUSTER_ROUNDS_PER_SECOND, GrantorCaller
+from expunge.services.pauses import MAX_GAP_SECONDS
 from expunge.services.predictor.versions import VersionLoader
 
 logger = logging.getLogger(__name__)
@@ -29,8 +30,8 @@ RELEASE_TIMEOUT_SECONDS = 0.5
 # A predictor counts as stopped if it is behind the others, or no majority answers its rounds, for this long. Requests
 # without a token then time out.
 MAX_LAG_SECONDS = 2
-# How long requests wait for the renewal that follows a forward step of the lease clock.
-CLOCK_STEP_TIMEOUT_SECONDS = 1
+# Requests wait for a renewal during this much running time after the end of a lease. Later ones are refused at once.
+RENEWAL_TIMEOUT_SECONDS = 2
 
 
 class RoundRunner:
@@ -67,12 +68,13 @@ class RoundRunner:
         self._timer: asyncio.TimerHandle | None = None
         self._timer_time = math.inf
         self._is_running = self._has_served = False
-        self._start_time = self._current_time = read_lease_clock()
+        self._start_time = read_lease_clock()
+        # Times every wait, but never the lease. `update_stop_reason` reads it periodically.
+        self.running_clock = RunningClock(MAX_GAP_SECONDS, self._start_time)
         self._logged_reason: str | None = None
-        # On `read_clock`: the start of the first round since a majority last answered one.
-        self._unanswered_since = math.inf
-        self._skipped_seconds = LEASE_CLOCK.read_skipped_seconds()
-        self._clock_step_deadline = -math.inf
+        # On `running_clock`: the start of the first round since a majority last answered one, and the last times at
+        # which the predictor did not lag, and held a lease.
+        self._unanswered_since, self._current_time, self._held_time = math.inf, 0.0, -math.inf
         loader.progress_listeners.append(self.report_progress)
 
     def set_cluster_size(self, node_count: int, predictors_per_node: int) -> None:
@@ -105,13 +107,20 @@ class RoundRunner:
             self._requested_number = self._lease.started_round_number + 1
             self._schedule_round()
 
-    def renew_after_clock_step(self) -> bool:
-        """Start a round if the lease clock has stepped. Return whether a request should wait instead of failing."""
-        if (skipped_seconds := LEASE_CLOCK.read_skipped_seconds()) > self._skipped_seconds:
-            self._skipped_seconds = skipped_seconds
-            self._clock_step_deadline = read_clock() + CLOCK_STEP_TIMEOUT_SECONDS
-            self._schedule_round()
-        return read_clock() < self._clock_step_deadline
+    def request_renewal(self, now: float) -> bool:
+        """Call this for a request that finds no lease. Return whether it should wait for one instead of failing.
+
+        A pause, a step of the clock or a slow load ends a lease although the next one follows soon. A predictor that
+        is cut off does not know when it will get one, so its clients are sent elsewhere at once.
+        """
+        # A step of the lease clock does not advance the timer.
+        self._schedule_round()
+        running_time = self.running_clock.read_time(now)
+        is_recent = running_time < self._held_time + RENEWAL_TIMEOUT_SECONDS
+        return self._is_running and is_recent and not self._is_cut_off(running_time)
+
+    def _is_cut_off(self, running_time: float) -> bool:
+        return running_time >= self._unanswered_since + MAX_LAG_SECONDS
 
     def report_progress(self) -> None:
         """Propose or confirm a version at once. The rate of versions bounds that of these rounds."""
@@ -158,7 +167,7 @@ class RoundRunner:
         self._sent_versions = (round_.request.confirmed_version, round_.request.proposed_version)
         node_names = None if calls_all else self._majority_names
         self._last_start_time, self._next_request_time = now, now + self._compute_request_delay_seconds()
-        self._unanswered_since = min(self._unanswered_since, read_clock())
+        self._unanswered_since = min(self._unanswered_since, self.running_clock.read_time(now))
         if node_names is None:
             self._last_renewal_time = now
         handle_reply = functools.partial(self._handle_reply, round_, node_names is None)
@@ -204,16 +213,18 @@ class RoundRunner:
     def update_stop_reason(self) -> None:
         """Call this periodically."""
         lease, now = self._lease, read_lease_clock()
+        running_time = self.running_clock.read_time(now)
         # The time of the first load is no lag.
         if lease.required_version <= lease.applied_version or not self._has_served:
-            self._current_time = now
+            self._current_time = running_time
         has_lease, reason = lease.is_held(now), None
-        is_cut_off = read_clock() >= self._unanswered_since + MAX_LAG_SECONDS
-        if is_cut_off:
+        if has_lease:
+            self._held_time = running_time
+        if is_cut_off := self._is_cut_off(running_time):
             reason = "no majority of the grantors answers"
         elif not has_lease:
             reason = lease.describe_lapse(self._loader.get_confirmed_version())
-        elif now >= self._current_time + MAX_LAG_SECONDS:
+        elif running_time >= self._current_time + MAX_LAG_SECONDS:
             reason = "the version that the other predictors serve is not loaded"
         self._has_served |= has_lease
         if reason != self._logged_reason and (self._has_served or now > self._start_time + lease.lease_seconds):

@@ -163,7 +163,7 @@ class ScoringQueue:
         if len(group.inputs) == 1 or seconds <= self._get_long_seconds():
             self._queue_short_requests(group, seconds + len(group.requests) * TYPICAL_REQUEST_SECONDS, now)
         elif len(group.requests) == 1:
-            self._queue_long_request(group, seconds)
+            self._queue_long_request(group, seconds, now)
         else:
             for part in group.split_requests(len(group.requests) // 2):
                 self._queue_requests(part, now)
@@ -186,8 +186,9 @@ class ScoringQueue:
 
     async def _calibrate_scorer(self, loaded: LoadedEnsemble) -> None:
         await self._scorer.calibrate_costs(loaded.ensemble, loaded.served.config)
+        now = await self._wait_for_renewal()
         groups, self._uncalibrated_groups = self._uncalibrated_groups, []
-        self.submit_groups(groups, read_lease_clock())
+        self.submit_groups(groups, now)
 
     def _get_batch_seconds(self) -> float:
         min_seconds = MAX_INLINE_SECONDS if self._scorer.has_quick_calls() else MIN_THREAD_BATCH_SECONDS
@@ -210,10 +211,11 @@ class ScoringQueue:
         self._refusals.model_seconds += time.thread_time() - start_cpu_seconds
         return scores
 
-    async def _wait_for_renewal(self) -> None:
-        """Return at once unless a step of the clock has just ended the lease."""
-        while not self._lease.is_held(read_lease_clock()) and self._rounds.renew_after_clock_step():
+    async def _wait_for_renewal(self) -> float:
+        """Wait if the lease has just ended. Return the time for the lease check, which a pause may follow."""
+        while not self._lease.is_held(now := read_lease_clock()) and self._rounds.request_renewal(now):
             await asyncio.sleep(LEASE_POLL_SECONDS)
+        return now
 
     # Short requests
 
@@ -264,8 +266,7 @@ class ScoringQueue:
         """Answer `groups`. Return False, and answer nothing, if the model fails on the inputs of several requests."""
         inputs, body_bytes = _concatenate_inputs(groups)
         for _ in range(MAX_RESTART_COUNT + 1):
-            await self._wait_for_renewal()
-            if (loaded := self._select_version(groups, read_lease_clock())) is None:
+            if (loaded := self._select_version(groups, await self._wait_for_renewal())) is None:
                 return True
             pinned_version = self._loader.pin_version()
             scores = await self._run_batch(loaded, inputs, body_bytes)
@@ -292,7 +293,7 @@ class ScoringQueue:
 
     # Long requests
 
-    def _queue_long_request(self, group: RequestGroup, seconds: float) -> None:
+    def _queue_long_request(self, group: RequestGroup, seconds: float, now: float) -> None:
         is_full = self._long_queue_seconds > BURST_SECONDS and len(self._started_requests) == MAX_STARTED_LONG_COUNT
         if is_full or self._long_body_bytes > MAX_LONG_BODY_BYTES:
             self._refusals.refuse_requests(group)
@@ -300,7 +301,7 @@ class ScoringQueue:
         was_idle = not self._started_requests
         self._long_requests.append((group, seconds))
         self._count_long_request(group, seconds, 1)
-        self._start_long_requests()
+        self._start_long_requests(now)
         if was_idle and self._started_requests:
             self._tasks.create_task(self._serve_long_requests())
 
@@ -317,46 +318,46 @@ class ScoringQueue:
             if self._last_short_time > start_time or self._short_requests:
                 await asyncio.sleep(min(CHUNK_PAUSE_RATIO * (end_time - start_time), MAX_CHUNK_PAUSE_SECONDS))
             request = self._started_requests[0]
-            await self._wait_for_renewal()
+            now = await self._wait_for_renewal()
             if _is_abandoned(request.group):
                 self._started_requests.popleft()
                 self._count_long_request(request.group, request.estimated_seconds, -1)
                 self._loader.unpin_version(request.pinned_version)
-                self._start_long_requests()
+                self._start_long_requests(now)
                 continue
-            start_time = read_lease_clock()
-            error = None if self._loader.is_pin_revoked(request.pinned_version) else await self._score_chunk(request)
+            start_time, is_revoked = now, self._loader.is_pin_revoked(request.pinned_version)
+            error = None if is_revoked else await self._score_chunk(request, now)
             end_time = read_lease_clock()
-            await self._wait_for_renewal()
+            now = await self._wait_for_renewal()
             is_revoked = self._loader.is_pin_revoked(request.pinned_version)
             if error is None and not is_revoked and request.scored_count < len(request.group.inputs):
                 self._started_requests.rotate(-1)
                 continue
             self._started_requests.popleft()
             if is_revoked and request.restart_count < MAX_RESTART_COUNT:
-                self._start_long_request(request.group, request.estimated_seconds, request.restart_count + 1)
+                self._start_long_request(request.group, request.estimated_seconds, request.restart_count + 1, now)
             else:
                 self._count_long_request(request.group, request.estimated_seconds, -1)
                 result = RESTART_LIMIT_ERROR if is_revoked else error or np.concatenate(request.chunk_scores)
                 self._send_scores([request.group], request.loaded.served, result)
                 self._loader.unpin_version(request.pinned_version)
-            self._start_long_requests()
+            self._start_long_requests(now)
 
-    def _start_long_requests(self) -> None:
+    def _start_long_requests(self, now: float) -> None:
         while self._long_requests and len(self._started_requests) < MAX_STARTED_LONG_COUNT:
-            self._start_long_request(*self._long_requests.popleft(), restart_count=0)
+            self._start_long_request(*self._long_requests.popleft(), restart_count=0, now=now)
 
-    def _start_long_request(self, group: RequestGroup, seconds: float, restart_count: int) -> None:
-        if loaded := self._select_version([group], read_lease_clock()):
+    def _start_long_request(self, group: RequestGroup, seconds: float, restart_count: int, now: float) -> None:
+        if loaded := self._select_version([group], now):
             pinned_version, bytes_per_input = self._loader.pin_version(), group.body_bytes / len(group.inputs)
             request = LongRequest(group, loaded, pinned_version, bytes_per_input, seconds, restart_count=restart_count)
             self._started_requests.append(request)
         else:
             self._count_long_request(group, seconds, -1)
 
-    async def _score_chunk(self, request: LongRequest) -> ExpungeError | None:
+    async def _score_chunk(self, request: LongRequest, now: float) -> ExpungeError | None:
         """Append the scores of the next inputs of `request`."""
-        now, start_index = read_lease_clock(), request.scored_count
+        start_index = request.scored_count
         if not self._lease.is_held(now):
             return NO_LEASE_ERROR
         has_short_traffic = now < self._last_short_time + SHORT_TRAFFIC_SECONDS
