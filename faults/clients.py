@@ -18,6 +18,7 @@ from expunge.config import Config
 from expunge.errors import EnsembleBusyError, ExpungeError
 from expunge.privacy.bodies import ReceiptRequest
 from faults.history import Erasure, ErasureCall, History, IngestCall, PredictCall, ReceiptCall, Record, StatusCall
+from faults.timeouts import limit_running_time
 
 # Short, so that a frozen predictor has recent requests to answer when it resumes.
 PREDICT_TIMEOUT_SECONDS = 2.5
@@ -152,12 +153,12 @@ class RecordingClients:
         """Return the fields of a Call, and the decoded reply or None."""
         method, data = ("GET", None) if body is None else ("POST", msgspec.json.encode(body))
         headers = {"Content-Type": "application/json", **(headers or {})}
-        timeout = aiohttp.ClientTimeout(total=timeout_seconds)
         sent_at, reply, error = time.monotonic(), None, ""
         try:
-            async with self._session.request(
-                method, url + path, data=data, headers=headers, timeout=timeout
-            ) as response:
+            async with (
+                limit_running_time(timeout_seconds),
+                self._session.request(method, url + path, data=data, headers=headers) as response,
+            ):
                 content, status = await response.read(), response.status
         except (aiohttp.ClientError, TimeoutError) as failure:
             status, error = 0, type(failure).__name__

@@ -11,7 +11,7 @@ import signal
 import ssl
 import subprocess
 import sys
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import ExitStack
 from pathlib import Path
 from typing import NamedTuple
@@ -104,15 +104,20 @@ class Node:
 
     def list_processes(self, role: str | None = None) -> list[psutil.Process]:
         """Without `role`, include the supervisor. Its guards are left out, so that they can always end the others."""
+        return self.group_processes([role or ""])[role or ""]
+
+    def group_processes(self, roles: Sequence[str]) -> dict[str, list[psutil.Process]]:
+        """Return `list_processes` for each of `roles`. A call reads every process of the machine, in the event loop."""
         if self.has_exited():
-            return []
+            return {role: [] for role in roles}
         supervisor = psutil.Process(self._supervisor.pid)
-        processes = [] if role else [supervisor]
+        processes = {role: [] if role else [supervisor] for role in roles}
         for process in supervisor.children(recursive=True):
             with contextlib.suppress(psutil.NoSuchProcess, IndexError):
                 label = get_process_label(process).removeprefix(f"{self.name}/")
-                if label.startswith(role or "") and label != "expunge-guard":
-                    processes.append(process)
+                for role in roles:
+                    if label.startswith(role) and label != "expunge-guard":
+                        processes[role].append(process)
         return processes
 
     async def kill(self) -> None:

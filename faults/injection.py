@@ -57,8 +57,9 @@ Injection = Callable[[Target], AbstractAsyncContextManager[str]]
 
 
 def _select_process(target: Target) -> tuple[str, list[psutil.Process]]:
-    role = target.generator.choice([role for role in _ROLES if target.node.list_processes(role)] or _ROLES)
-    if not (processes := target.node.list_processes(role)):
+    by_role = target.node.group_processes(_ROLES)
+    role = target.generator.choice([role for role in _ROLES if by_role[role]] or _ROLES)
+    if not (processes := by_role[role]):
         raise FaultMissedError
     index = target.generator.randrange(len(processes))
     target.report_impairment(target.node, role)

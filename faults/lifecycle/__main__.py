@@ -42,7 +42,7 @@ app = App(name="faults.lifecycle", help="Operate a cluster under load as a platf
 
 
 async def report_stalls() -> None:
-    """A stall of the clients themselves can time a request out. It excuses none, but tells the reader of the log."""
+    """The clients send nothing during a stall of their own, which the reader of the log should know."""
     while True:
         start_time, start_cpu_time = time.monotonic(), time.process_time()
         await asyncio.sleep(0.1)
