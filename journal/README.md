@@ -352,6 +352,7 @@ No program can decide these cases. Each entry has the argument.
 - [Waiting erasures fill a gateway, even after their clients have left](bugs/gateway-waiting-erasures.md)
 - [The fault harness demands the vote floor after a loss of most models](bugs/harness-demands-floor-after-lost-models.md)
 - [The fault harness rejects null counts while lost disks are undeclared](bugs/harness-rejects-counts-of-lost-disks.md)
+- [The fault harness counted its own stall as a predictor's timeout](bugs/harness-stall-counted-as-timeout.md)
 - [The fault harness gives no report if the first erasure times out](bugs/harness-timeout-before-the-first-fault.md)
 - [The fault harness plants no bug in a worker](bugs/harness-workers-lack-planted-bugs.md)
 - [A failed backup counts as recent, a corrected clock stops audits, and a failed audit raises no alert](bugs/health-backups-audits-and-clock-errors.md)
@@ -637,6 +638,7 @@ No program can decide these cases. Each entry has the argument.
 - [`rotate-secrets retire` reports success without a rotation](bugs/secrets-retire-without-rotation.md)
 - [A predictor abandoned the active version for a later one](bugs/serving-active-version-abandoned.md)
 - [A forward clock step gave 503 for up to a second](bugs/serving-clock-step.md)
+- [A predictor refused requests between the end of its lease and a renewal that was about to follow](bugs/serving-lease-ends-before-its-renewal.md)
 - [A predictor trusts a damaged version in the metadata store](bugs/serving-damaged-version-in-store.md)
 - [A connection that a firewall had dropped was never replaced](bugs/serving-dropped-idle-connection.md)
 - [One client's failing inputs delay other predictions by seconds](bugs/serving-failing-inputs-overload.md)
