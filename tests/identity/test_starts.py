@@ -1,12 +1,15 @@
 """Which disks may start on a ledger archive, and which erasures they apply."""
 
+import asyncio
 import shutil
 import socket
 
 import pytest
+from msgspec.structs import replace
 
 from expunge.cluster.identity import inherit_id_rules
 from expunge.errors import ClusterReplacedError, IdentityConflictError, InvalidInputError, UnavailableError
+from expunge.services.controller.archive_client import ArchiveClient
 from expunge.services.controller.incarnation import ReplacementMonitor, claim_archives
 from expunge.services.pauses import PauseDetector
 from expunge.storage.archive.search import find_archives
@@ -137,15 +140,9 @@ async def test_replacement_is_remembered_without_the_archive(
     original = await start_with_erasure(create_settings("abc"))
     await Disks(create_settings("xyz")).restore_backup(original, "replace")
     (claim_path,) = tmp_path.glob("archive/**/claims/000002_*")
-    claim_data, errors, pauses = claim_path.read_bytes(), [], PauseDetector()
+    claim_data, pauses = claim_path.read_bytes(), PauseDetector()
     claim_path.write_bytes(claim_data if is_readable else b"")
-
-    async def stop_checks():
-        raise InterruptedError
-
-    monkeypatch.setattr(pauses.has_resumed, "wait", stop_checks)
-    with pytest.raises(InterruptedError):
-        await ReplacementMonitor(original.client, lambda: False, pauses).run_checks(errors.append)
+    errors = await run_one_check(ReplacementMonitor(original.client, lambda: False, pauses), pauses, monkeypatch)
     assert f"incarnation 2 at {expected_location}" in str(errors[0])
     claim_path.write_bytes(claim_data)
     (tmp_path / "archive").rename(tmp_path / "unmounted")
@@ -155,6 +152,47 @@ async def test_replacement_is_remembered_without_the_archive(
     (tmp_path / "unmounted").rename(tmp_path / "archive")
     await original.restore_backup(None, "replace")
     await restarted_monitor.check_replacement()
+
+
+async def run_one_check(monitor, pauses, monkeypatch):
+    """Return the refusals of the check."""
+
+    async def stop_checks():
+        raise InterruptedError
+
+    errors = []
+    monkeypatch.setattr(pauses.has_resumed, "wait", stop_checks)
+    with pytest.raises(InterruptedError):
+        await monitor.run_checks(errors.append)
+    return errors
+
+
+@pytest.mark.parametrize("ledger_state", ["running", "down", "frozen"])
+@pytest.mark.parametrize("claim_state", ["absent", "readable", "damaged"])
+async def test_restarted_controller_notices_a_replacement(
+    create_settings, tmp_path, monkeypatch, ledger_state, claim_state
+):
+    settings = replace(create_settings("abc"), node_directory=str(tmp_path))
+    original, pauses = await start_with_erasure(settings), PauseDetector()
+    assert await run_one_check(ReplacementMonitor(original.client, lambda: False, pauses), pauses, monkeypatch) == []
+    if claim_state != "absent":
+        await Disks(create_settings("xyz")).restore_backup(original, "replace")
+    if claim_state == "damaged":
+        (claim_path,) = tmp_path.glob("archive/**/claims/000002_*")
+        claim_path.write_bytes(b"")
+
+    async def fail_read(keys):
+        if ledger_state == "frozen":
+            await asyncio.Event().wait()
+        raise UnavailableError("the ledger is down")
+
+    if ledger_state != "running":
+        monkeypatch.setattr(original.client.ledger, "read_items", fail_read)
+    monitor = ReplacementMonitor(ArchiveClient(settings, original.client.ledger), lambda: True, pauses)
+    errors = await asyncio.wait_for(run_one_check(monitor, pauses, monkeypatch), 30)
+    assert [type(error) for error in errors] == ([] if claim_state == "absent" else [ClusterReplacedError])
+    assert (monitor.unconfirmed_replacement is None) == (claim_state == "absent")
+    assert monitor.replacement is None
 
 
 async def test_running_cluster_whose_ledger_loses_its_record_keeps_its_incarnation(create_settings):

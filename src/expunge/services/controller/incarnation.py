@@ -3,22 +3,28 @@
 import asyncio
 import contextlib
 from collections.abc import Callable
+from pathlib import Path
 
+import msgspec
 from msgspec import msgpack
 
 from expunge.config import ProcessSettings
 from expunge.errors import ClusterReplacedError, IdentityConflictError, UnavailableError
-from expunge.identity.claims import Claim, is_replaced, plan_start
+from expunge.identity.claims import Claim, Incarnation, is_replaced, plan_start
 from expunge.services.controller.archive_client import ArchiveClient
 from expunge.services.pauses import PauseDetector
 from expunge.storage.archive.claims import CHECK_PAUSE_SECONDS, create_replaced_error, take_over
 from expunge.storage.archive.ledger_archive import LedgerArchive
 from expunge.storage.archive.location import create_claim, describe_other_location
 from expunge.storage.archive.search import ArchiveSearch, check_default_id, find_archive
+from expunge.storage.disk.durability import replace_file
 from expunge.storage.ledger.protocol import create_item
 from expunge.storage.objects.backends import open_prefix_claim
 
 RETRY_DELAY_SECONDS = 0.2
+# With CHECK_PAUSE_SECONDS, this is below CHECK_INTERVAL_SECONDS.
+LEDGER_TIMEOUT_SECONDS = 1
+INCARNATION_FILE_NAME = "incarnation.json"
 
 
 async def claim_archives(client: ArchiveClient, search: ArchiveSearch, is_at_rest: bool) -> bool:
@@ -81,6 +87,14 @@ class ReplacementMonitor:
         self._is_incarnation_final = False
         # The claim that has replaced the running cluster.
         self.replacement: Claim | None = None
+        # The verdict of the last check at rest. It is not stored, since this node may have an outdated quorum, and so
+        # an outdated location.
+        self.unconfirmed_replacement: Claim | None = None
+        # The grantors outlive a controller, so its successor must check the claims even if the ledger is down.
+        self._path = Path(client.settings.node_directory, INCARNATION_FILE_NAME)
+        self._saved_incarnation = Incarnation()
+        with contextlib.suppress(OSError, ValueError):
+            self._saved_incarnation = msgspec.json.decode(self._path.read_bytes(), type=Incarnation)
 
     async def check_replacement(self) -> None:
         """Raise ClusterReplacedError if any controller has seen one. This does not depend on the archive."""
@@ -113,20 +127,34 @@ class ReplacementMonitor:
 
     async def _find_replacement(self) -> Claim | None:
         client, is_at_rest = self._client, self._is_at_rest()
+        is_record_read = True
         if not self._is_incarnation_final:
-            await client.read_record()
-            self._is_incarnation_final = not is_at_rest and client.incarnation.number > 0
-        local = create_claim(client.settings, client.incarnation)
+            is_record_read = await self._read_record()
+            self._is_incarnation_final = is_record_read and not is_at_rest and client.incarnation.number > 0
+            if self._is_incarnation_final:
+                with contextlib.suppress(OSError):
+                    replace_file(str(self._path), msgspec.json.encode(client.incarnation), should_sync=False)
+        incarnation = client.incarnation if is_record_read else max(client.incarnation, self._saved_incarnation)
         self._archive = self._archive or await find_archive(client.settings, client.configured_record)
         if self._archive is None:
             return None
+        stored = await self._archive.claims.find_replacement(incarnation)
         if self._is_incarnation_final:
-            self.replacement = await self._archive.claims.find_replacement(local.incarnation)
-            return self.replacement
-        # At rest, this node may have an outdated quorum, and so an outdated location. The verdict is not stored.
-        stored = await self._archive.claims.read_highest_claim()
-        if stored is None or not is_replaced(local, stored, is_at_rest=is_at_rest):
-            return None
-        if not is_at_rest:
-            self.replacement = stored
-        return stored
+            self.replacement, self.unconfirmed_replacement = stored, None
+            return stored
+        # These disks may be rolled-back ones of the claimant. An unreadable claim has no location that shows it.
+        local = create_claim(client.settings, incarnation)
+        is_fenced = stored and (is_replaced(local, stored, is_at_rest=True) or not stored.location.members)
+        self.unconfirmed_replacement = stored if is_fenced and incarnation.number else None
+        return self.unconfirmed_replacement
+
+    async def _read_record(self) -> bool:
+        """Return False if the ledger does not answer in time, and the check can use the saved incarnation."""
+        if not self._saved_incarnation.number:
+            await self._client.read_record()
+            return True
+        try:
+            await asyncio.wait_for(self._client.read_record(), LEDGER_TIMEOUT_SECONDS)
+        except (UnavailableError, TimeoutError):
+            return False
+        return True

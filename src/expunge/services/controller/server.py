@@ -126,6 +126,8 @@ class Controller:
             raise create_replaced_error(self._replacements.replacement)
         if self._leadership is not None:
             return self._leadership
+        if self._guard.is_at_rest and self._replacements.unconfirmed_replacement:
+            raise create_replaced_error(self._replacements.unconfirmed_replacement)
         if self._refusal is not None:
             raise self._refusal.with_traceback(None)
         raise self._create_refusal("is a standby")
