@@ -22,6 +22,9 @@ from benchmarks.harness.simulated_reducers import LATENCY_SECONDS, SLOW_BYTES_PE
 from expunge.config import Config, EnsembleConfig, ModelConfig
 from expunge.files.synthetic import SyntheticData
 
+# The leader sends each changed voter to every node, one node after the other.
+ANNOUNCED_VOTER_BYTES = 85
+
 
 async def count_serial_hops(cluster: SimulatedCluster) -> int:
     """Return the number of messages in series, from a load in which nothing but their latency takes time."""
@@ -56,7 +59,12 @@ async def measure_cluster(models: Models, node_count: int, arguments: argparse.N
             cluster.change_voters(indexes[:dropped_count], indexes[dropped_count:])
             gc.collect()
             if index or arguments.fault:
-                samples.append(await cluster.load_version())
+                send_seconds = len(indexes) * ANNOUNCED_VOTER_BYTES / (arguments.link_mb_per_second * 1e6)
+                delays = [
+                    position * send_seconds + generator.expovariate(1) * arguments.jitter_seconds
+                    for position in generator.sample(range(node_count), node_count)
+                ]
+                samples.append(await cluster.load_version(delays))
             else:
                 hop_count = await count_serial_hops(cluster)
         medians = {name: round(statistics.median(item[name] for item in samples), 2) for name in samples[0]}
@@ -71,6 +79,7 @@ def main() -> None:
     parser.add_argument("--shards", type=int, default=4096)
     parser.add_argument("--link-mb-per-second", type=float, default=45)
     parser.add_argument("--fault", choices=["dead", "slow"], help="one node is dead, or has a link of 20 Mbit/s")
+    parser.add_argument("--jitter-seconds", type=float, default=0, help="the mean further delay of a node's start")
     parser.add_argument("--versions", type=int, default=5, help="of each kind")
     parser.add_argument("--distinct-models", type=int, default=16)
     parser.add_argument("--seed", type=int, default=0)

@@ -5,7 +5,7 @@ import contextlib
 import random
 import statistics
 import tempfile
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import Any
 from unittest import mock
 
@@ -128,15 +128,19 @@ class SimulatedCluster:
         self.voters = {index: voter for index, voter in self.voters.items() if index not in dropped_indexes}
         self.voters |= {index: self._models.create_voter(index) for index in retrained_indexes}
 
-    async def load_version(self) -> dict[str, float]:
-        """Return the costs of loading `voters` on every live node. The time is that of the nodes with a normal link."""
+    async def load_version(self, start_delays: Sequence[float] = ()) -> dict[str, float]:
+        """Return the costs of loading `voters` on every live node. The time is that of the nodes with a normal link.
+
+        `start_delays` are the seconds after which the first nodes learn of `voters`. The others do so at once.
+        """
         loop, nodes = asyncio.get_running_loop(), self.network.nodes
         await asyncio.sleep(PAUSE_SECONDS)
         for node in nodes.values():
             node.sent_bytes, node.call_count, node.cpu_seconds = 0, 0, 0
-        start_time = loop.time()
+        start_time, delays = loop.time(), dict(zip(nodes, start_delays, strict=False))
 
         async def load_ensemble(host: str) -> float:
+            await asyncio.sleep(delays.get(host, 0))
             while True:
                 with contextlib.suppress(UnavailableError, OverloadedError):
                     self._served[host] = await self.loaders[host].load_ensemble(self.voters)
