@@ -6,11 +6,11 @@ from msgspec.structs import replace
 from expunge import protocol
 from expunge.control import events
 from expunge.control.erasure.archive_progress import MAX_LAG_SECONDS
-from expunge.control.leader.archive_writer import WRITE_INTERVAL_SECONDS
+from expunge.control.leader.archive_writer import WRITE_INTERVAL_SECONDS, ArchiveWriter
 from expunge.control.status.summary import create_status
 from expunge.formats import BatchObject
 from tests.control.leader.test_leader import ScriptedDriver
-from tests.support.control import create_reference
+from tests.support.control import ControlDriver, create_reference
 
 
 def run_iteration(driver, **tick_fields):
@@ -147,3 +147,24 @@ def test_only_a_purge_waits_for_members_that_are_slow_to_verify_the_archive(driv
     erasures.record_purge(erasure, 0)
     assert write_records(is_archive_verified=False) == "retrained"
     assert write_records(is_archive_verified=True) == "purged"
+
+
+def test_retrained_record_waits_for_the_version_of_its_models_and_for_no_later_one():
+    driver, commands = ControlDriver(), []
+    erasure_id, machine = driver.erase(0), driver.machine
+    writer = ArchiveWriter(machine, commands)
+    writer.start_writes(driver.now)
+    writer.handle_update(events.ArchiveUpdated(append := commands.pop(), append.head.sequence, append.version))
+    driver.copies_records = False
+    while driver.list_dropped_shards():
+        driver.finish_jobs()
+    retrained_version = machine.versions.header.version
+    writer.start_writes(driver.now)
+    assert [command.version for command in commands] == [retrained_version]
+    version_write = commands.pop()
+    driver.erase(1)
+    assert machine.versions.header.version > retrained_version
+    writer.handle_update(events.ArchiveUpdated(version_write, append.head.sequence, retrained_version))
+    writer.start_writes(driver.now)
+    (write,) = [command for command in commands if isinstance(command, events.ArchiveFinishedErasures)]
+    assert [(item.status.id, item.status.get_state()) for item in write.erasures] == [(erasure_id, "retrained")]

@@ -79,6 +79,8 @@ class ErasureTracker:
         self._newly_trained: list[Erasure] = []
         # Each version, with the erasures that are retrained once a predictor has applied it.
         self._activations: deque[tuple[int, list[Erasure]]] = deque()
+        # This version has the models of every erasure that has become `retrained` in this term.
+        self.retrained_version = 0
         self._enforcements: deque[Enforcement] = deque()
         # The grantors enforce these, and their acknowledgment waits only for the ledger archive.
         self._unarchived_enforcements: deque[Enforcement] = deque()
@@ -369,7 +371,8 @@ class ErasureTracker:
     def record_activation(self, served_version: float, unix_time: float) -> None:
         """`retrained` says that the shards vote, so it waits until `served_version` has their models."""
         while self._activations and self._activations[0][0] <= served_version:
-            for erasure in self._activations.popleft()[1]:
+            self.retrained_version, erasures = self._activations.popleft()
+            for erasure in erasures:
                 erasure.awaits_activation = False
                 self.stages.record_serving(erasure)
                 self._advance_erasure(erasure, unix_time)
@@ -394,10 +397,11 @@ class ErasureTracker:
         """Return the highest version that the grantors must enforce before an acknowledgment, or 0."""
         return self._enforcements[-1].version if self._enforcements else 0
 
-    def get_unacknowledged_version(self) -> int:
-        """Return the highest version that the ledger archive must have before an acknowledgment, or 0."""
+    def get_unreported_version(self) -> int:
+        """Return the highest version that the ledger archive must have before `acknowledged` or `retrained`."""
         enforcements = self._enforcements or self._unarchived_enforcements
-        return enforcements[-1].version if enforcements else 0
+        retrained_version = self._activations[-1][0] if self._activations else self.retrained_version
+        return max(enforcements[-1].version if enforcements else 0, retrained_version)
 
     def has_enforced_erasures(self, enforced_version: float) -> bool:
         """Return whether an acknowledgment may wait for nothing but the leader's own writes."""

@@ -114,7 +114,7 @@ class ArchiveWriter:
         else:
             scheduled_version = version  # The next append carries it.
         if (
-            max(self._machine.erasures.get_unacknowledged_version(), self._required_version) > scheduled_version
+            self._machine.erasures.get_unreported_version() > scheduled_version
             or (version > scheduled_version and elapsed_seconds >= WRITE_INTERVAL_SECONDS)
             or elapsed_seconds >= PROBE_INTERVAL_SECONDS
         ):
@@ -137,8 +137,9 @@ class ArchiveWriter:
                 records += itertools.islice(machine.purge.unarchived.values(), MAX_ERASURES_PER_WRITE - len(records))
             self._next_records = records
             if any(details.status.get_state() == "retrained" for details in records):
-                # Only the version shows that a snapshot lacks the retrained models.
-                self._required_version = self._machine.versions.header.version
+                # Only the version shows that a snapshot lacks the retrained models. Its write began with its commit,
+                # and the term's first append has covered the models of earlier terms.
+                self._required_version = machine.erasures.retrained_version
         if self._next_records and self._required_version <= self._progress.version:
             self._commands.append(ArchiveFinishedErasures(self._next_records))
             self._is_writing_erasures, self._next_records = True, []
