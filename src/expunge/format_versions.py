@@ -43,6 +43,7 @@ MAX_CLUSTER_VERSION = 1
 # Version 5 has checksums of the served version, and records open ingests and unread disks.
 # Version 6 records the times and cutoffs that the ledger archive has yet to store, and each shard's last reset.
 # Version 7 has the pins of plug-ins and the cluster version in the catalog, and the owners of each shard.
+# It also compresses large entries of the log.
 CONTROL_STATE_FORMAT = Format(7)
 
 # Objects, which any node may read.
@@ -55,7 +56,8 @@ MANIFEST_FORMAT = Format(3)
 
 # An erasure's caller and reference are appended fields. Receipts have their versions in `privacy/bodies.py`.
 LEDGER_ENTRY_FORMAT = Format(1)
-LEDGER_ARCHIVE_FORMAT = Format(1)
+# Version 2 is compressed, and is written only for large records of erasures.
+LEDGER_ARCHIVE_FORMAT = Format(2)
 
 # Files that only their own node reads.
 # An overlay lists the ranges in which a segment differs from an older file.

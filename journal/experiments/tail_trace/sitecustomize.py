@@ -76,7 +76,9 @@ def trace_leader():
         original(leader, *arguments, **options)
         unfinished_count = len(machine.dispatcher.conditions.wave_shards) - machine.trainers.attempts.count_results()
         erasure_count = machine.erasures.wave.unretrained_erasure_count
-        write_event("iteration", f"ms={1000 * (time.thread_time() - start_time):.0f} {unfinished_count=} {erasure_count=}")
+        write_event(
+            "iteration", f"ms={1000 * (time.thread_time() - start_time):.0f} {unfinished_count=} {erasure_count=}"
+        )
 
     @replace_method(ModelPublisher, "_announce_group")
     def announce_group(publisher, original, attempts, now):
@@ -89,5 +91,7 @@ def trace_leader():
         original(activator, snapshot, now)
 
 
-if "TAIL_TRACE" in os.environ and any(item.startswith("expunge") or item.endswith("/expunge") for item in sys.orig_argv):
+if "TAIL_TRACE" in os.environ and any(
+    item.startswith("expunge") or item.endswith("/expunge") for item in sys.orig_argv
+):
     trace_leader()

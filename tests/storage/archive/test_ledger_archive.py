@@ -6,7 +6,15 @@ import shutil
 import pytest
 
 from expunge.errors import InvariantError, UnavailableError
-from expunge.formats import EPOCH_SHIFT, ErasureDetails, ErasureStatus, LedgerEntry, LedgerErasure, LedgerHead
+from expunge.formats import (
+    EPOCH_SHIFT,
+    ErasureDetails,
+    ErasureStatus,
+    LedgerEntry,
+    LedgerErasure,
+    LedgerHead,
+    ShardResult,
+)
 from expunge.identity.claims import Claim, Incarnation, Location
 from expunge.storage.archive import ledger_archive
 from expunge.storage.archive.backends import open_archive_files
@@ -118,6 +126,27 @@ async def test_large_block_is_verified_and_compacted_one_small_file_at_a_time(fi
     assert max(decoded_counts) < record_count / 3
     assert len(await files.list_names(f"{archive.id}/000000_erasures_000000000")) < 10
     assert sorted(await anext(archive.iterate_erasures(1, 1)), key=lambda details: details.status.id) == erasures
+
+
+async def test_records_of_a_wave_are_compressed_and_damage_to_their_file_is_found(files):
+    archive = await write_archive(files, create_chain(1))
+    erasures = [
+        ErasureDetails(
+            ErasureStatus(erasure_id, 1, 1, 0),
+            [ShardResult(erasure_id, index, 3, bytes(48), 0, bytes([index % 256]) * 32) for index in range(4096)],
+        )
+        for erasure_id in ("a" * 32, "b" * 32, "c" * 32)
+    ]
+    await archive.put_erasures(erasures)
+    directory = f"{archive.id}/000000_erasures_000000000"
+    (key,) = [f"{directory}/{name}" for name in await files.list_names(directory)]
+    data = await files.read_file(key)
+    assert len(data) < 200_000
+    assert await anext(archive.iterate_erasures(1, 1)) == erasures
+    # The second byte is the format version.
+    for damaged_data in (data[:1] + b"\x01" + data[2:], data[:-1] + bytes([data[-1] ^ 1])):
+        await files.write_file(key, damaged_data)
+        assert (await archive.read_block(0)).damaged_keys == [key]
 
 
 async def test_late_writes_of_a_deposed_leader_remove_nothing(files):

@@ -1,5 +1,7 @@
 """The commit log on a metadata store whose replies can be lost."""
 
+import random
+
 import pytest
 
 from expunge.control.state.write_batch import Changes
@@ -42,6 +44,10 @@ class FaultyStore:
         return is_match
 
 
+def create_incompressible_value(byte_count, seed=0):
+    return random.Random(seed).randbytes(byte_count)
+
+
 async def take_over(store, leader_id):
     log = CommitLog(store, await read_position(store))
     await log.take_over(leader_id)
@@ -74,8 +80,18 @@ async def test_entry_with_a_missing_last_part_is_discarded():
     await log.commit(Changes({"key": b"old"}, {}))
     store.faults = [None, None, "crash"]
     with pytest.raises(InterruptedError):
-        await log.commit(Changes({"key": bytes(3 * MAX_PART_BYTES)}, {}))
+        await log.commit(Changes({"key": create_incompressible_value(3 * MAX_PART_BYTES)}, {}))
     assert (await take_over(store, b"second")).state == {"key": b"old"}
+
+
+async def test_large_entry_with_repeated_values_needs_one_transaction():
+    store = FaultyStore()
+    log = await take_over(store, b"first")
+    state = {f"result/{index}": create_incompressible_value(400, index // 20) for index in range(5000)}
+    store.faults = [None, "crash"]
+    await log.commit(Changes(state, {}))
+    assert store.faults.pop() == "crash"
+    assert (await take_over(store, b"second")).state == state
 
 
 async def test_compactions_bound_the_stored_size_and_keep_the_state():
@@ -83,9 +99,12 @@ async def test_compactions_bound_the_stored_size_and_keep_the_state():
     log = await take_over(store, b"first")
     await log.commit(Changes({"kept": b"1", "deleted": b"2"}, {}))
     for index in range(200):
-        await log.commit(Changes({"large": bytes([index]) * 600_000, "deleted": None}, {}))
+        await log.commit(Changes({"large": create_incompressible_value(600_000, index), "deleted": None}, {}))
         assert sum(map(len, store.values.values())) < 4_000_000
-    assert (await take_over(store, b"second")).state == {"kept": b"1", "large": bytes([199]) * 600_000}
+    assert (await take_over(store, b"second")).state == {
+        "kept": b"1",
+        "large": create_incompressible_value(600_000, 199),
+    }
 
 
 async def test_no_commit_grows_with_the_state_and_a_standby_reads_only_new_entries():
@@ -94,7 +113,11 @@ async def test_no_commit_grows_with_the_state_and_a_standby_reads_only_new_entri
     standby, stalled_standby = CommitLog(store, log.position), CommitLog(store, log.position)
     for index in range(1000):
         old_keys = set(store.values)
-        changes = {f"key/{index % 100}": bytes([index % 251]) * 50_000, f"{index}": b"", f"{index - 1}": None}
+        changes = {
+            f"key/{index % 100}": create_incompressible_value(50_000, index),
+            f"{index}": b"",
+            f"{index - 1}": None,
+        }
         await log.commit(Changes(changes, {}))
         assert sum(len(store.values[key]) for key in store.values.keys() - old_keys) <= MAX_PART_BYTES
         standby.position, store.read_byte_count = log.position, 0
@@ -114,7 +137,7 @@ async def test_each_part_of_a_large_entry_is_a_heartbeat():
     log = await take_over(store, b"first")
     heartbeat, store.faults = await read_heartbeat(store), [None, "crash"]
     with pytest.raises(InterruptedError):
-        await log.commit(Changes({"key": bytes(2 * MAX_PART_BYTES)}, {}))
+        await log.commit(Changes({"key": create_incompressible_value(2 * MAX_PART_BYTES)}, {}))
     assert await read_position(store) == heartbeat.position and await read_heartbeat(store) != heartbeat
 
 

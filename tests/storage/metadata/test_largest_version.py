@@ -38,7 +38,7 @@ async def test_all_voter_pages_are_committed_beside_a_large_entry(ensemble_count
     shards = [create_voting_shard(index, generator) for ensemble in ensembles for index in ensemble.shard_indexes]
     write_batch, store = WriteBatch(), LimitedStore()
     versions = VersionTracker(write_batch, {}, ShardTable(Catalog(1, ensembles[-1].id, 1000, ensembles), shards))
-    write_batch.save("large", bytes(MAX_PART_BYTES - 8192))
+    write_batch.save("large", generator.randbytes(MAX_PART_BYTES - 8192))
     changes = write_batch.take_changes()
     await (await take_over(store, b"first")).commit(changes)
     assert (await take_over(store, b"second")).state == changes.state

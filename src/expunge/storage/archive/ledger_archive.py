@@ -41,6 +41,7 @@ from expunge.formats import ErasureDetails, LedgerHead, Message
 from expunge.identity.claims import Claim, Incarnation
 from expunge.storage.archive.backends import ArchiveFiles
 from expunge.storage.archive.claims import ClaimDirectory
+from expunge.storage.compression import compress_bytes, decompress_bytes, get_original_size
 from expunge.storage.ledger.client import get_entry_head, get_parent_head, get_record_order, paginate_erasures
 from expunge.storage.ledger.protocol import LedgerItem
 from expunge.storage.objects.interface import compute_digest
@@ -63,6 +64,9 @@ _MIN_COMPACTED_FILE_COUNT = 8
 _DECODED_BYTES_PER_SECOND = 20 * 1024**2
 _MAX_MERGED_FILE_BYTES = 128 * 1024
 _COMPACTED_FILE_BYTES = 512 * 1024
+# `retrained` waits for the write of a wave's records, which have a result for each request and shard.
+_MIN_COMPRESSED_BYTES = 1024**2
+_PLAIN_VERSION, _COMPRESSED_VERSION = 1, 2
 
 
 class OldOwner(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -473,7 +477,7 @@ class LedgerArchive:
         return files
 
     async def _write_erasure_file(self, directory: str, erasures: list[ErasureDetails]) -> str:
-        data = _encode_file(erasures)
+        data = _encode_file(erasures, may_compress=True)
         name = compute_digest(data)[:16].hex()
         await self._files.write_file(f"{directory}/{name}", data)
         return name
@@ -494,10 +498,12 @@ class LedgerArchive:
     async def _iterate_erasure_files(
         self, directory: str, names: list[str]
     ) -> AsyncIterator[tuple[str, int, list[ErasureDetails] | None]]:
-        """Yield the name, the size and the records of each file, or None for those of a damaged one."""
+        """Yield the name, the uncompressed size and the records of each file, or None for those of a damaged one."""
         async for name, data in self._iterate_files(directory, names):
-            yield name, len(data), _decode_file(f"{directory}/{name}", data, ErasureDetails)
-            await pause_after_decoding(len(data))
+            erasures = _decode_file(f"{directory}/{name}", data, ErasureDetails)
+            size = len(data) if erasures is None else _get_uncompressed_size(data)
+            yield name, size, erasures
+            await pause_after_decoding(size)
 
     async def _iterate_files(self, directory: str, names: list[str]) -> AsyncIterator[tuple[str, bytes]]:
         for start in range(0, len(names), _CONCURRENT_READ_COUNT):
@@ -511,9 +517,22 @@ async def pause_after_decoding(byte_count: int) -> None:
     await asyncio.sleep(byte_count / _DECODED_BYTES_PER_SECOND)
 
 
-def _encode_file(values: Sequence[Message]) -> bytes:
-    content = msgpack.encode(values)
-    return msgpack.encode(_StoredFile(LEDGER_ARCHIVE_FORMAT.version, compute_digest(content), content))
+def _encode_file(values: Sequence[Message], may_compress: bool = False) -> bytes:
+    format_version, content = _PLAIN_VERSION, msgpack.encode(values)
+    if may_compress and len(content) >= _MIN_COMPRESSED_BYTES:
+        format_version, content = _COMPRESSED_VERSION, compress_bytes(content)
+    return msgpack.encode(_StoredFile(format_version, _compute_file_digest(format_version, content), content))
+
+
+def _compute_file_digest(format_version: int, content: bytes) -> bytes:
+    """The digests of the versions differ, so a damaged `format_version` never passes for the other."""
+    return compute_digest(content if format_version == _PLAIN_VERSION else bytes([format_version]) + content)
+
+
+def _get_uncompressed_size(data: bytes) -> int:
+    """`data` is an intact file."""
+    stored = msgpack.decode(data, type=_StoredFile)
+    return len(data) if stored.format_version == _PLAIN_VERSION else get_original_size(stored.content)
 
 
 def _decode_file(key: str, data: bytes, value_type: type[Value]) -> list[Value] | None:
@@ -521,8 +540,9 @@ def _decode_file(key: str, data: bytes, value_type: type[Value]) -> list[Value] 
     with contextlib.suppress(msgspec.DecodeError):
         stored = msgpack.decode(data, type=_StoredFile)
         LEDGER_ARCHIVE_FORMAT.check_version(stored.format_version, key, UnavailableError)
-        if compute_digest(stored.content) == stored.digest:
-            return msgpack.decode(stored.content, type=list[value_type])  # type: ignore[valid-type]
+        if _compute_file_digest(stored.format_version, stored.content) == stored.digest:
+            content = stored.content if stored.format_version == _PLAIN_VERSION else decompress_bytes(stored.content)
+            return msgpack.decode(content, type=list[value_type])  # type: ignore[valid-type]
     return None
 
 

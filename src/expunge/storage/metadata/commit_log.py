@@ -33,6 +33,7 @@ from expunge.control.state.write_batch import Changes
 from expunge.data.objects.checksums import CHECKSUM_BYTES, compute_checksum
 from expunge.errors import ExpungeError, RolledBackError, UnavailableError
 from expunge.migrations.old_control_states import OLD_REGISTRATION_KEY_RANGE, find_registered_lease_seconds
+from expunge.storage.compression import compress_bytes, decompress_bytes
 from expunge.storage.metadata.interface import MAX_TRANSACTION_BYTES, MetadataStore
 from expunge.transport.quorum import QuorumError, gather_quorum
 
@@ -48,6 +49,7 @@ LOG_START_KEY = "control/log/"
 LOG_END_KEY = "control/log0"
 SERVING_KEY_RANGE = ("serving/", "serving0")
 MAX_PART_BYTES = 512 * 1024
+MIN_COMPRESSED_BYTES = 128 * 1024
 # A bound on a transaction's keys, position and checksum.
 TRANSACTION_OVERHEAD_BYTES = 8 * 1024
 # A compaction starts when the log exceeds this size plus MAX_LOG_STATE_RATIO times the state.
@@ -61,6 +63,8 @@ RETRY_DELAY_SECONDS = 0.02
 
 # MessagePack never uses this byte, so it starts no entry of a release before 0.4.0, which has no checksum.
 _CHECKSUM_TAG = b"\xc1"
+# After the checksum, the same byte starts a compressed entry.
+_COMPRESSION_TAG = b"\xc1"
 _INTEGER_BYTES = 8
 _EMPTY_ENTRY = msgspec.msgpack.encode({})
 _entry_decoder = msgspec.msgpack.Decoder(dict[str, bytes | None])
@@ -149,6 +153,17 @@ def _remove_checksum(first_key: str, stored: bytes) -> bytes:
     if _add_checksum(first_key, data) != stored:
         raise _CorruptLogError(f"the entry {first_key} does not match its checksum")
     return data
+
+
+def _encode_entry(first_key: str, data: bytes) -> bytes:
+    return _add_checksum(
+        first_key, _COMPRESSION_TAG + compress_bytes(data) if len(data) >= MIN_COMPRESSED_BYTES else data
+    )
+
+
+def _decode_entry(first_key: str, stored: bytes) -> bytes:
+    data = _remove_checksum(first_key, stored)
+    return decompress_bytes(data[len(_COMPRESSION_TAG) :]) if data.startswith(_COMPRESSION_TAG) else data
 
 
 def _hash_item(key: str, value: bytes) -> int:
@@ -287,7 +302,7 @@ class CommitLog:
     def _apply_entries(self, items: list[tuple[str, bytes]]) -> Iterator[dict[str, bytes | None]]:
         for _, group in itertools.groupby(items, key=lambda item: item[0].rpartition("/")[0]):
             parts = list(group)
-            data = _remove_checksum(parts[0][0], b"".join(value for _, value in parts))
+            data = _decode_entry(parts[0][0], b"".join(value for _, value in parts))
             try:
                 changes = _entry_decoder.decode(data)
             except (msgspec.DecodeError, UnicodeDecodeError) as error:
@@ -343,7 +358,7 @@ class CommitLog:
         self, commit_number: int, data: bytes, serving: Mapping[str, bytes | None], has_timeout: bool = True
     ) -> dict[str, bytes | None]:
         """Write all parts of an entry but the last, and return the rest with `serving`. `state` has the entry."""
-        data = _add_checksum(_get_entry_key(commit_number), data)
+        data = _encode_entry(_get_entry_key(commit_number), data)
         serving_bytes = sum(len(value or b"") for value in serving.values())
         part_bytes = min(MAX_PART_BYTES, MAX_TRANSACTION_BYTES - TRANSACTION_OVERHEAD_BYTES - serving_bytes)
         *parts, last_part = (data[start : start + part_bytes] for start in range(0, len(data), part_bytes))
