@@ -272,6 +272,9 @@ class VersionUpdate(Message, frozen=True):
     active_version: int = 0
     # `announced_voters` omits these shards, whose models are those of the announcement `known_prefetch_number`.
     repeated_indexes: tuple[int, ...] = ()
+    # By page, the shards that `page_deltas` omits for the same reason. See `control/versions/announced_voters.py`.
+    omitted_indexes: dict[int, tuple[int, ...]] = field(default_factory=dict)
+    omitted_digest: bytes = b""
 
 
 # Grantors
