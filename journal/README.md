@@ -236,7 +236,6 @@ before the split into subpackages.
 - [A request can make an unpromoted plug-in stop a predictor](bugs/serving-candidate-crashes-predictor.md)
 - [A third copy that is still being written makes the health `degraded`](bugs/status-copy-in-flight-degrades.md)
 - [A predictor that lags waits for etcd while the leader's node is frozen](bugs/serving-lagging-predictor-waits.md)
-- [On starved CPUs, a predictor can fall behind while many nodes join](bugs/serving-growth-under-starvation.md)
 - [On a slow link, a replaced node's trainers delay its readiness](bugs/store-trainers-delay-catch-up.md)
 
 ## Stated limits
@@ -638,6 +637,7 @@ No program can decide these cases. Each entry has the argument.
 - [`rotate-secrets retire` reports success without a rotation](bugs/secrets-retire-without-rotation.md)
 - [A predictor abandoned the active version for a later one](bugs/serving-active-version-abandoned.md)
 - [A forward clock step gave 503 for up to a second](bugs/serving-clock-step.md)
+- [On starved CPUs, a predictor fell behind while many nodes joined](bugs/serving-growth-under-starvation.md)
 - [A predictor refused requests between the end of its lease and a renewal that was about to follow](bugs/serving-lease-ends-before-its-renewal.md)
 - [A predictor trusts a damaged version in the metadata store](bugs/serving-damaged-version-in-store.md)
 - [A connection that a firewall had dropped was never replaced](bugs/serving-dropped-idle-connection.md)

@@ -30,7 +30,7 @@ The first five ran on six CPUs that two other workloads shared, on a machine wit
 The two complete runs on six CPUs replaced ten machines, added seven, drained seven, rotated every secret and upgraded, with no operator's step. The SDK never failed,
 nothing was lost, and every erasure was purged. But single predictors missed requests, all of them while eleven or twelve nodes ran on the six CPUs. In the replacements, rotations and upgrades of those two runs, no predictor missed one.
 
-- **During the growth**, predictors returned 503 or timed out: 58 and 68 requests. That is [an open bug](../bugs/serving-growth-under-starvation.md).
+- **During the growth**, predictors returned 503 or timed out: 58 and 68 requests. That was [a bug](../bugs/serving-growth-under-starvation.md).
 - **During a drain**, six and nine predictors missed requests in the same second: 6 and 88. The clients' process was stalling at that time, for 1 to 3 s with 0.1 to 0.6 s of CPU time, so the record cannot say whether the predictors were late.
 - The longest acknowledgment took 95 s, in the same phase. With five nodes it took up to 27 s. Some of that is the client's: it waits 12 s for a gateway at a vanished address.
 

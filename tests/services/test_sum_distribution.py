@@ -14,7 +14,7 @@ from benchmarks.harness.simulated_network import SimulatedLoop
 from benchmarks.harness.simulated_reducers import SLOW_BYTES_PER_SECOND, Models, SimulatedCluster
 from expunge.config import Config, EnsembleConfig, ModelConfig
 from expunge.control.replicas import get_layout
-from expunge.errors import UnreadableModelsError
+from expunge.errors import OverloadedError, UnreadableModelsError
 from expunge.services.predictor import sum_loader
 from expunge.services.reducer import partial_sums, server
 from expunge.services.sums import reducer_client, stripes
@@ -114,23 +114,67 @@ async def test_fence_of_a_lost_model_falls_back_to_the_whole_sum(models):
     assert (await cluster.load_version())["max_calls"] > 4
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="journal/bugs/serving-growth-under-starvation.md")
+def delay_method(monkeypatch, name, delay_seconds):
+    """Return the set of the tasks that are within the delay."""
+    method, waiting_tasks = getattr(sum_loader.SumLoader, name), set()
+
+    async def call_late(*arguments):
+        waiting_tasks.add(task := asyncio.current_task())
+        try:
+            await asyncio.sleep(delay_seconds)
+        finally:
+            waiting_tasks.remove(task)
+        return await method(*arguments)
+
+    monkeypatch.setattr(sum_loader.SumLoader, name, call_late)
+    return waiting_tasks
+
+
 @run_in_simulated_time
 async def test_late_changed_model_is_used_while_the_whole_sum_is_slower(models, monkeypatch):
-    def delay_method(name, delay_seconds):
-        method = getattr(sum_loader.SumLoader, name)
-
-        async def call_late(*arguments):
-            await asyncio.sleep(delay_seconds)
-            return await method(*arguments)
-
-        monkeypatch.setattr(sum_loader.SumLoader, name, call_late)
-
     cluster = await start_cluster(models)
-    delay_method("_fetch_model", 1.5 * sum_loader.CHANGE_TIMEOUT_SECONDS)
-    delay_method("_load_whole_sum", 10)
+    delay_method(monkeypatch, "_fetch_model", 1.5 * sum_loader.CHANGE_TIMEOUT_SECONDS)
+    sum_tasks = delay_method(monkeypatch, "_load_whole_sum", 10)
     cluster.change_voters([3], [])
     await asyncio.wait_for(cluster.load_version(), 3 * sum_loader.CHANGE_TIMEOUT_SECONDS)
+    assert not sum_tasks
+
+
+@run_in_simulated_time
+async def test_whole_sum_overtakes_and_cancels_a_late_changed_model(models, monkeypatch):
+    cluster = await start_cluster(models)
+    fetch_tasks = delay_method(monkeypatch, "_fetch_model", 10)
+    cluster.change_voters([3], [])
+    await asyncio.wait_for(cluster.load_version(), 2 * sum_loader.CHANGE_TIMEOUT_SECONDS)
+    assert not fetch_tasks
+
+
+@pytest.mark.parametrize("is_large", [False, True])
+@run_in_simulated_time
+async def test_changed_model_is_fetched_beside_the_whole_sum_unless_that_is_large(models, monkeypatch, is_large):
+    if is_large:
+        monkeypatch.setattr(sum_loader, "MAX_COPIED_SUM_BYTES", 0)
+    cluster = await start_cluster(models)
+    fetch_tasks, sum_tasks = (delay_method(monkeypatch, name, 10) for name in ("_fetch_model", "_load_whole_sum"))
+    cluster.change_voters([3], [])
+    load = asyncio.create_task(cluster.load_version())
+    await asyncio.sleep(5)
+    assert (len(sum_tasks), len(fetch_tasks)) == (NODE_COUNT, 0 if is_large else NODE_COUNT)
+    await load
+
+
+@run_in_simulated_time
+async def test_late_changed_model_is_awaited_for_a_limited_time_if_the_whole_sum_is_refused(models, monkeypatch):
+    cluster = await start_cluster(models)
+    for loader in cluster.loaders.values():
+        loader._whole_sums.max_running_count = 0
+    delay_method(monkeypatch, "_fetch_model", 2)
+    cluster.change_voters([3], [])
+    await cluster.load_version()
+    delay_method(monkeypatch, "_fetch_model", 2)
+    cluster.change_voters([4], [])
+    with pytest.raises(OverloadedError):
+        await loader.load_ensemble(cluster.voters)
 
 
 @pytest.mark.parametrize("retrained_count", [2, 20])

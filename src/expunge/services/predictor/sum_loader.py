@@ -1,8 +1,8 @@
 """Loads a fused ensemble from the reducers, so that the predictor reads no file.
 
 If few voters differ from a sum that this predictor holds, it fetches their models and adds or subtracts them, which
-gives the same bits as any other way (I8). Otherwise, or if that fails, it asks for the whole sum. So a fence needs no
-reduction, and it does not depend on the fenced model either.
+gives the same bits as any other way (I8). Otherwise, or if that fails or is late, it asks for the whole sum. So a fence
+needs no reduction, and it does not depend on the fenced model either.
 """
 
 import asyncio
@@ -20,6 +20,7 @@ from expunge.formats import Voter
 from expunge.models.checksums import compute_checksum
 from expunge.models.fused_ensemble import Accumulators, Fusion, SummedEnsemble, copy_accumulators
 from expunge.models.weights import decode_weights
+from expunge.services.predictor.fallback import Fallback
 from expunge.services.sums.model_pieces import count_pieces, get_piece_range
 from expunge.services.sums.protocol import GetModelPiece, GetSum, SumPart, UnknownVotersError, VoterDelta, VoterSet
 from expunge.services.sums.reducer_client import CallLevel, ReducerClient
@@ -35,7 +36,8 @@ Result = TypeVar("Result")
 # A whole sum moves about twice its size through each link, and costs about as many calls as this many models.
 MAX_CHANGE_COUNT = 8
 MAX_CHANGED_TO_SUM_BYTES_RATIO = 2
-# The changed models must arrive within this time, plus that of their bytes at this rate.
+# The whole sum is asked for unless the changed models arrive within this time, plus that of their bytes at this rate.
+# They are still awaited beside it, because whatever delays them may delay the sum even more.
 CHANGE_TIMEOUT_SECONDS = 1
 MIN_CHANGED_BYTES_PER_SECOND = 5e6
 # A load waits for the sum in progress that it derives from for that time for each row of reducers, up to this many.
@@ -76,15 +78,20 @@ class SumLoader:
         if not (voters := frozenset(shard_voters.values())):
             return SummedEnsemble(self._fusion, self._layout.zeros, 0)
         async with self._load_lock:
-            try:
-                ensemble = await self._derive_ensemble(voters)
-            except (ExpungeError, TimeoutError) as error:
-                logger.info("asking for a whole sum, because the changed models did not arrive: %.300r", error)
-                ensemble = None
-                if isinstance(error, TimeoutError):
-                    self._avoid_remote_reducer()
-            ensemble = self._bases[voters] = ensemble or await self._load_whole_sum(voters)
+            fallback = Fallback(lambda: self._load_whole_sum(voters), self._report_delay, not self._is_large)
+            ensemble = self._bases[voters] = await fallback.run_attempt(self._try_derivation(voters, fallback))
             return ensemble
+
+    async def _try_derivation(self, voters: VoterSet, fallback: Fallback[SummedEnsemble]) -> SummedEnsemble | None:
+        try:
+            return await self._derive_ensemble(voters, fallback)
+        except ExpungeError as error:
+            logger.info("asking for a whole sum, because the changed models did not arrive: %.300r", error)
+            return None
+
+    def _report_delay(self) -> None:
+        logger.info("asking for a whole sum, because the changed models are late")
+        self._avoid_remote_reducer()
 
     def _avoid_remote_reducer(self) -> None:
         """A worker may reach a node that is cut off from its peers, and would wait there for the whole sum too."""
@@ -105,14 +112,14 @@ class SumLoader:
                 nearest, min_change_count = candidate, len(changes)
         return nearest
 
-    async def _derive_ensemble(self, voters: VoterSet) -> SummedEnsemble | None:
+    async def _derive_ensemble(self, voters: VoterSet, fallback: Fallback[SummedEnsemble]) -> SummedEnsemble | None:
         """Return None if every sum that is loaded or in progress differs too much from `voters`."""
         bases = dict(self._bases)
         if (base_voters := self._find_nearest_voters(bases, voters)) is not None:
             base = bases[base_voters]
         elif (base_voters := self._find_nearest_voters(self._whole_sums.list_running_keys(), voters)) is not None:
             # That sum may be waiting for a model that `voters` lack. With several rows, a healthy one takes longer.
-            async with asyncio.timeout(CHANGE_TIMEOUT_SECONDS * min(len(self._reducers.rows), MAX_WAITED_ROW_COUNT)):
+            with fallback.start_after(CHANGE_TIMEOUT_SECONDS * min(len(self._reducers.rows), MAX_WAITED_ROW_COUNT)):
                 base = await self._load_whole_sum(base_voters)
         else:
             return None
@@ -127,7 +134,7 @@ class SumLoader:
                 self._fusion.add_terms(accumulators, decode_weights(model), 1 if voter in voters else -1)
 
         async def apply_changes(batch: list[Voter]) -> None:
-            async with asyncio.timeout(CHANGE_TIMEOUT_SECONDS + transfer_bytes / MIN_CHANGED_BYTES_PER_SECOND):
+            with fallback.start_after(CHANGE_TIMEOUT_SECONDS + transfer_bytes / MIN_CHANGED_BYTES_PER_SECOND):
                 models = await _gather_results(lambda voter: self._fetch_model(voter, transfer_bytes), batch)
             if not accumulators:
                 accumulators.update(await self._take_accumulators(base))

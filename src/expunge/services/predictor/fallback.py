@@ -1,0 +1,71 @@
+"""Starts a costly computation beside a cheap one that is late, and returns the result that is ready first."""
+
+import asyncio
+import contextlib
+from collections.abc import Awaitable, Callable, Coroutine, Iterator
+from typing import Any, Generic, TypeVar
+
+from expunge.errors import OverloadedError
+
+Result = TypeVar("Result")
+
+# If the fallback is refused for overload, a late attempt gets this much more time, since a retry would only repeat it.
+OVERLOAD_GRACE_SECONDS = 2
+
+
+class Fallback(Generic[Result]):
+    """Serves one call of `run_attempt`. The attempt runs in the caller's task, which saves iterations of the loop."""
+
+    def __init__(
+        self,
+        compute_result: Callable[[], Coroutine[Any, Any, Result]],
+        report_delay: Callable[[], None],
+        may_overlap: bool,
+    ) -> None:
+        """Without `may_overlap`, a late attempt is cancelled before `compute_result` is called."""
+        self._compute_result = compute_result
+        self._report_delay = report_delay
+        self._may_overlap = may_overlap
+        # None unless the attempt is running.
+        self._timeout: asyncio.Timeout | None = None
+        self._task: asyncio.Task[Result] | None = None
+
+    async def run_attempt(self, attempt: Awaitable[Result | None]) -> Result:
+        """Return the result of `attempt`, or that of the fallback if `attempt` returns None or is overtaken."""
+        try:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(None) as self._timeout:
+                    if (result := await attempt) is not None:
+                        return result
+            self._timeout = None
+            return await (self._task or self._compute_result())
+        finally:
+            self._timeout = None
+            if self._task is not None:
+                self._task.cancel()
+
+    @contextlib.contextmanager
+    def start_after(self, delay_seconds: float) -> Iterator[None]:
+        """The attempt is late if it stays in this block for `delay_seconds`."""
+        timer = asyncio.get_running_loop().call_later(delay_seconds, self._handle_delay)
+        try:
+            yield
+        finally:
+            timer.cancel()
+
+    def _handle_delay(self) -> None:
+        if self._task is None:
+            self._report_delay()
+            if self._may_overlap:
+                self._task = asyncio.create_task(self._compute_result())
+                self._task.add_done_callback(self._handle_result)
+            else:
+                self._end_attempt(0)
+
+    def _handle_result(self, task: asyncio.Task[Result]) -> None:
+        is_refused = not task.cancelled() and isinstance(task.exception(), OverloadedError)
+        self._end_attempt(OVERLOAD_GRACE_SECONDS if is_refused else 0)
+
+    def _end_attempt(self, delay_seconds: float) -> None:
+        if self._timeout is not None:
+            self._timeout.reschedule(asyncio.get_running_loop().time() + delay_seconds)
