@@ -39,16 +39,16 @@ def test_only_real_time_tests_run_at_a_higher_priority(tmp_path):
     assert "2 passed" in result.stdout, result.stdout
 
 
-@pytest.mark.parametrize("spare_load", [Load(1, 0), Load(5, 0.2)])
+@pytest.mark.parametrize("spare_load", [Load(0.5, 0), Load(5, 0.21)])
 def test_overloaded_machine_admits_only_the_reserved_slots(tmp_path, spare_load):
-    loads = [OVERLOAD] * 5 + [spare_load, OVERLOAD]
+    loads = [OVERLOAD] * 3 + [spare_load, OVERLOAD, spare_load, spare_load, OVERLOAD]
 
     def admit_next_test():
         return admit_test(tmp_path, min_running_count=2, measure_load=lambda: loads.pop(0))
 
     with admit_next_test():
         with admit_next_test():
-            assert len(loads) == 5
+            assert len(loads) == 6
             with admit_next_test():
                 assert loads == [OVERLOAD]
         with admit_next_test():

@@ -7,6 +7,7 @@ saturate a slow machine, and the tests then time out without progress (journal/d
 import fcntl
 import os
 import time
+from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
@@ -15,9 +16,12 @@ from typing import NamedTuple
 
 # This includes the simulations, which have 0.75 runnable threads for each core and yield to the tests.
 MAX_RUNNABLE_THREADS_PER_CORE = 2
-MIN_IDLE_FRACTION = 0.05
+# A machine with 10 runnable threads for each core was still idle for up to 5% of a measurement.
+MIN_IDLE_FRACTION = 0.15
 SAMPLE_COUNT = 6
 SAMPLE_INTERVAL_SECONDS = 0.05
+# A waiting worker averages this many measurements, so that a brief dip of the load admits no test.
+AVERAGED_LOAD_COUNT = 4
 
 
 class Load(NamedTuple):
@@ -31,7 +35,7 @@ class Load(NamedTuple):
 
 
 def measure_load() -> Load:
-    """Return the load of the whole machine during the next quarter of a second. Steal time is not idle time."""
+    """Return the load of the whole machine during the next quarter of a second. Steal time does not count as idle."""
     samples = [_read_cpu_counters()]
     while len(samples) < SAMPLE_COUNT:
         time.sleep(SAMPLE_INTERVAL_SECONDS)
@@ -45,7 +49,7 @@ def _read_cpu_counters() -> tuple[int, int, int]:
     """Return the number of runnable threads, the idle ticks and all ticks."""
     rows = dict(line.split(maxsplit=1) for line in Path("/proc/stat").read_text().splitlines())
     ticks = [int(field) for field in rows["cpu"].split()[:8]]
-    return int(rows["procs_running"]), ticks[3] + ticks[4], sum(ticks)
+    return int(rows["procs_running"]), ticks[3], sum(ticks)
 
 
 @contextmanager
@@ -60,10 +64,11 @@ def admit_test(
     with ExitStack() as slot:
         with ExitStack() as turn:
             _lock_file(lock_directory / "admission.lock", turn, fcntl.LOCK_EX)
+            loads: deque[Load] = deque(maxlen=AVERAGED_LOAD_COUNT)
             while True:
-                load = measure_load()
+                loads.append(measure_load())
                 has_slot = any(_lock_file(path, slot, fcntl.LOCK_EX | fcntl.LOCK_NB) for path in slot_paths)
-                if has_slot or load.has_spare_capacity():
+                if has_slot or Load(*map(mean, zip(*loads, strict=True))).has_spare_capacity():
                     break
         yield
 

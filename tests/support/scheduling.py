@@ -31,7 +31,9 @@ REAL_TIME_NICENESS = 5
 REAL_TIME_RUN_FRACTION = 0.75
 # Under --limit-load, this fraction of the workers run long tests whatever the load.
 MIN_RUNNING_FRACTION = 0.25
-_STARTS_LONG_UNIT = pytest.StashKey[bool]()
+_WORK_UNIT = pytest.StashKey["WorkUnit"]()
+# Holds the admission of the worker's current unit.
+_admission = ExitStack()
 
 
 class WorkUnit(NamedTuple):
@@ -93,17 +95,21 @@ def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Item
         for group in groups.values()
     ]
     for unit in units:
-        unit.items[0].stash[_STARTS_LONG_UNIT] = unit.estimated_seconds > MIN_RECORDED_SECONDS
+        for item in unit.items:
+            item.stash[_WORK_UNIT] = unit
     items[:] = [item for unit in order_units(units, config.workerinput["workercount"]) for item in unit.items]
 
 
 @pytest.hookimpl(wrapper=True, tryfirst=True)  # The wait for admission precedes the timer of pytest-timeout.
 def pytest_runtest_protocol(item: pytest.Item) -> Generator[None, object, object]:
-    config = item.config
+    config, unit = item.config, item.stash.get(_WORK_UNIT, None)
     with ExitStack() as contexts:
-        if config.getoption("limit_load") and sys.platform == "linux" and item.stash.get(_STARTS_LONG_UNIT, False):
-            min_running_count = max(2, int(MIN_RUNNING_FRACTION * config.workerinput["workercount"]))
-            contexts.enter_context(admit_test(Path(config.option.basetemp).parent, min_running_count))
+        if unit and config.getoption("limit_load") and sys.platform == "linux":
+            if item is unit.items[0] and unit.estimated_seconds > MIN_RECORDED_SECONDS:
+                min_running_count = max(2, int(MIN_RUNNING_FRACTION * config.workerinput["workercount"]))
+                _admission.enter_context(admit_test(Path(config.option.basetemp).parent, min_running_count))
+            if item is unit.items[-1]:
+                contexts.push(_admission)
         if is_real_time_test(item):
             contexts.enter_context(raise_priority(REAL_TIME_NICENESS))
         return (yield)
