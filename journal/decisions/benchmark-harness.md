@@ -67,3 +67,30 @@ The full profile measured a configuration that production does not use: plain HT
   latency. That is 58 times a day's rate, and each one retrains a shard.
 - **A hedge goes to the predictor that answered last.** A request has one hedge at a time, and it went to the next predictor in
   rotation. With a zone cut off, both attempts could hang, and the generator would have reported a failure of its own making.
+
+## Failing over as the SDK does
+
+Two [`large` runs](large-runs.md) failed only the check that every prediction has a 200 within 1 s, and [a wave with a zone cut off](production-runs.md#with-faults) took 17.2 s on the client's clock and 6.2 s on the cluster's. In each
+the harness was a worse client than the SDK. **The clients have changed, and the limit and the checks have not. So a later run that passes shows no gain of the product over those runs.**
+
+**The load generator** had one hedge, and the SDK has three concurrent attempts. It now has three, 0.2 s apart where the SDK's are 50 ms apart or more. Like the SDK, it avoids for a second a predictor that failed or lost to a hedge.
+
+Most late predictions came from a stalled driver. I found three ways in which a driver could stall itself, by reading the code. None was shown to be the cause, and none was timed by itself.
+
+| Hazard | Change |
+|---|---|
+| Each sending thread wrote its records under one stdio lock, to new pages of a memory file | Each has a ring of 10 s that is mapped in advance, and the main thread empties it |
+| After a stall, a thread hedged all its requests before it read their replies | It postpones that scan once |
+| The driver's Python work competes with the sending threads | With several drivers, the generator has a niceness of -10 |
+
+The connections stay at 2,304 a driver, which at 10,400 requests a second covers a mean latency of 0.22 s. A connection for every request of a whole second would be 5,200 on each predictor, which is another workload. Each record now says whether it lacked
+a connection, and `slow_periods` gives the steal time, the run-queue time and the retransmissions of the driver around its requests above 0.5 s.
+
+**The gateway client** waited 15 s for a silent gateway. The SDK duplicates every call after 0.2 s, a long poll too. Copying that would send each request of 50,000 ids up to three times in a run without a fault, and make it incomparable with all earlier ones.
+So the client hedges after the same 0.2 s, but only if the gateway then fails a liveness probe within 0.5 s. Ingests and audits are not hedged, as in the SDK. **What the SDK's duplicates cost a wave is not measured.**
+
+The slowest of three erasures until acknowledged, with one of three nodes stopped by SIGSTOP, alternately on a machine at a load average of 500:
+
+| Before | After | The SDK |
+|---|---|---|
+| 15.21, 15.18, 15.14 s | 0.83, 0.83, 0.78 s | 0.74, 0.45, 0.34 s |

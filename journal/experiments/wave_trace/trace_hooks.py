@@ -282,6 +282,8 @@ LEADER_VALUES = {
     "wave_acknowledged_ids": lambda machine: machine.erasures.wave.acknowledged_id_count,
     "wave_erasures": lambda machine: machine.erasures.wave.unretrained_erasure_count,
     "untrained_shards": lambda machine: len(machine.erasures.untrained_shards),
+    "slow_nodes": lambda machine: len(machine.trainers.slow_node_names),
+    "speculative_jobs": lambda machine: len(machine.trainers.speculative_shards),
     "prefetch": lambda machine: machine.publisher.prefetch_number,
     "committed": lambda machine: machine.activation.committed_version,
     "active": lambda machine: machine.activation.active_version,
