@@ -18,6 +18,7 @@ import secrets
 import time
 from collections.abc import Callable, Coroutine
 from dataclasses import dataclass
+from types import SimpleNamespace
 from typing import Any
 
 import msgspec
@@ -163,7 +164,7 @@ def _has_dropped_voter(page_deltas: bytes) -> bool:
 def skip_large_fields() -> None:
     """Leave the large fields of replies undecoded, so that a few processes can play thousands."""
     skipped_names = {
-        protocol.VersionUpdate: {"pages", "announced_voters", "page_deltas", "repeated_indexes"},
+        protocol.VersionUpdate: {"pages", "announced_voters", "page_deltas", "repeated_indexes", "omitted_indexes"},
         protocol.IngestAttempt: {"nodes"},
         protocol.SweepView: {"open_attempt_ids", "shards", "batches", "delta", "nodes"},
     }
@@ -217,7 +218,8 @@ class StandInLoader:
     unreadable_keys = ()
 
     def __init__(self, lease: Lease, check_version: Callable[[], None]) -> None:
-        self.known_prefetch_number = self.applied_count = 0
+        self.announcement = SimpleNamespace(number=0, restore_omitted_voters=lambda update: update)
+        self.applied_count = 0
         self.progress_listeners: list[Callable[[], None]] = []
         self.failure_listeners: list[Callable[[], None]] = []
         self._lease = lease
@@ -264,8 +266,8 @@ class StandInLoader:
             self._is_prefetched = False
 
     def prefetch_models(self, update: protocol.VersionUpdate) -> None:
-        if update.prefetch_number != self.known_prefetch_number:
-            self.known_prefetch_number = update.prefetch_number
+        if update.prefetch_number != self.announcement.number:
+            self.announcement.number = update.prefetch_number
             self._start_load(LOAD_SECONDS, self._finish_prefetch, update.prefetch_number)
 
     def _start_load(self, seconds: float, finish: Callable[[int], None], number: int) -> None:

@@ -10,6 +10,7 @@ from typing import Any
 from expunge import formats, protocol
 from expunge.control.quorum.lease import NO_VERSION, Lease
 from expunge.control.state.deltas import apply_page_deltas
+from expunge.control.versions.announced_voters import ReceivedAnnouncement
 from expunge.errors import ExpungeError
 from tests.simulation.checker import decode_version
 from tests.simulation.controller import LeaderCaller
@@ -45,7 +46,7 @@ class Predictor(LeaderCaller):
         self._pages = self._polled_pages = {}
         self._loaded_keys = set()
         self._is_loading = self._is_reading = False
-        self._prefetch_number = 0
+        self._announcement = ReceivedAnnouncement()
         self._requests = []
         self._sent_versions = self._current_poll = None
         self.start_task(self._renew_lease)
@@ -183,8 +184,8 @@ class Predictor(LeaderCaller):
             applied_version=lease.applied_version,
             loaded_versions=lease.loaded_versions,
             has_lease=lease.is_held(self.read_clock()),
-            known_prefetch_number=self._prefetch_number,
-            loaded_prefetch_number=self._prefetch_number,
+            known_prefetch_number=self._announcement.number,
+            loaded_prefetch_number=self._announcement.number,
             loaded_ensemble_ids=tuple(ensemble.id for ensemble in self.checker.ensembles.ensembles),
         )
         return self._current_poll
@@ -194,9 +195,14 @@ class Predictor(LeaderCaller):
             update = await self.call_leader(poll, 1)
             if poll is not self._current_poll or isinstance(update, ExpungeError):
                 continue
-            self._prefetch_number, self._quorum = update.prefetch_number, self.cluster.quorum
+            self._quorum = self.cluster.quorum
             self.lease.record_activation(update.active_version)
-            if update.header.version > self._known_version:
+            self.checker.counters["version without its announced voters"] += bool(update.omitted_indexes)
+            if update := self._announcement.restore_omitted_voters(update):
+                self._announcement.record_announcement(update)
+            else:
+                self.checker.counters["version that is requested again"] += 1
+            if update and update.header.version > self._known_version:
                 pages = self._polled_pages | apply_page_deltas(self._polled_pages, update)
                 self.checker.check_pushed_version(update.header.version, pages)
                 self._add_version(update.header.version, pages)

@@ -459,7 +459,7 @@ class ControlMachine:
         if is_new_version:
             activation.record_commit(self.versions.create_snapshot(), now)
         if is_new_version or self.publisher.prefetch_number != activation.announcement.prefetch_number:
-            activation.announcement = self.publisher.create_announcement()
+            activation.record_announcement(self.publisher.create_announcement())
         unenforced = Requirement(math.inf, self.dispatcher.find_countdown_end())
         self.grantors.record_commit(commit_number, version, [*self.erasures.list_requirements(), unenforced])
         self.advance_serving(now)

@@ -17,6 +17,7 @@ from msgspec.structs import replace
 from expunge.catalog import DEFAULT_ENSEMBLE_ID, get_ensemble_id
 from expunge.control.quorum.lease import NO_VERSION
 from expunge.control.state.deltas import DeltaLog, Pages, create_page_deltas, find_changed_voters
+from expunge.control.versions.announced_voters import SentAnnouncements
 from expunge.control.versions.predictors import PREDICTOR_TIMEOUT_SECONDS, PredictorRegistry, holds_version
 from expunge.formats import ObjectReference, VersionHeader, Voter, parse_shard_group
 from expunge.protocol import PlacedNode, PollVersion, VersionUpdate
@@ -65,6 +66,7 @@ class VersionActivator:
         self.expect_predictors(now)
         self._committed = self._active = self._offer = _NO_SNAPSHOT
         self.announcement = Announcement(0, {}, {})
+        self._sent_announcements = SentAnnouncements()
         # The offers that are not yet active, oldest first.
         self._open_offers: list[VersionSnapshot] = []
         self._offer_seconds = MIN_OFFER_SECONDS
@@ -96,6 +98,10 @@ class VersionActivator:
     def record_commit(self, snapshot: VersionSnapshot, now: float) -> None:
         self._committed = snapshot
         self.waiting_since = min(self.waiting_since, now)
+
+    def record_announcement(self, announcement: Announcement) -> None:
+        self.announcement = announcement
+        self._sent_announcements.record_announcement(announcement.voters, announcement.first_numbers)
 
     def advance_versions(self, due_version: int, now: float) -> None:
         """`due_version` enforces an erasure that is near its deadline, so it must become active whoever holds it."""
@@ -206,5 +212,6 @@ class VersionActivator:
             update = VersionUpdate(
                 header, pages, prefetch_number, nodes, voters, deltas or {}, active_version, repeated
             )
+            update = self._sent_announcements.omit_known_voters(update, request.known_prefetch_number)
             self._replies[key] = update
         return update

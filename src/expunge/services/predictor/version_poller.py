@@ -84,7 +84,7 @@ class VersionPoller:
             loaded_versions=lease.loaded_versions,
             has_lease=self._rounds.has_lease,
             stop_reason=self._rounds.stop_reason,
-            known_prefetch_number=loader.known_prefetch_number,
+            known_prefetch_number=loader.announcement.number,
             loaded_prefetch_number=loader.get_loaded_prefetch_number(),
             predictions_per_second=self.predictions_per_second,
             loaded_ensemble_ids=loader.list_loaded_ensemble_ids(),
@@ -111,7 +111,8 @@ class VersionPoller:
                 self._set_nodes(update.nodes)
             self._lease.record_activation(update.active_version)
             self._rounds.report_progress()
-            self._loader.add_version(update.header, apply_page_deltas(pages, update))
-            self._loader.prefetch_models(update)
+            if whole_update := self._loader.announcement.restore_omitted_voters(update):
+                self._loader.add_version(update.header, apply_page_deltas(pages, whole_update))
+                self._loader.prefetch_models(update)
             poll = self._current_poll = self._create_poll(poll.number + 1)
             pages = self._loader.get_known_pages()

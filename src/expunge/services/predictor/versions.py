@@ -17,7 +17,8 @@ from msgspec.structs import replace
 from expunge.catalog import Catalog, create_default_catalog
 from expunge.config import Config
 from expunge.control.quorum.lease import MAX_INACTIVE_VERSION_COUNT, NO_VERSION, Lease
-from expunge.formats import VersionHeader, Voter, VoterPage
+from expunge.control.versions.announced_voters import ReceivedAnnouncement
+from expunge.formats import VersionHeader, VoterPage
 from expunge.models.ensemble import ServedEnsemble
 from expunge.protocol import VersionUpdate
 from expunge.services.predictor.committed_versions import CommittedVersion
@@ -39,7 +40,7 @@ class VersionLoader:
         # These two are those of the applied version.
         self.catalog = self._default_catalog = create_default_catalog(config.get_specification())
         self.promoted: LoadedEnsemble | None = None
-        self.known_prefetch_number = 0
+        self.announcement = ReceivedAnnouncement()
         # Called when a value of the predictor's polls or rounds may have changed, such as the confirmed version.
         self.progress_listeners: list[Callable[[], None]] = []
         # Called when any ensemble answers from a new version.
@@ -50,8 +51,6 @@ class VersionLoader:
         self._lease = lease
         self._resources = resources
         self._latest = CommittedVersion(NO_VERSION)
-        # Those of `known_prefetch_number`.
-        self._announced_voters: dict[int, Voter | None] = {}
         self._pinned_versions: list[int] = []
         # The pins of lower versions are revoked.
         self._min_pinned_version = NO_VERSION
@@ -161,11 +160,8 @@ class VersionLoader:
 
     def prefetch_models(self, update: VersionUpdate) -> None:
         """Start to load the models that the leader is about to commit."""
-        if update.prefetch_number != self.known_prefetch_number:
-            self.known_prefetch_number, known_voters = update.prefetch_number, self._announced_voters
-            repeated_voters = {index: known_voters[index] for index in update.repeated_indexes if index in known_voters}
-            self._announced_voters = repeated_voters | update.announced_voters
-            update = replace(update, announced_voters=self._announced_voters)
+        if self.announcement.record_announcement(update):
+            update = replace(update, announced_voters=self.announcement.voters)
             for loader in self._loaders.values():
                 loader.prefetch_models(update)
 
