@@ -59,12 +59,12 @@ def create_jobs() -> tuple[InMemoryShard, pa.Table, dict]:
     synthetic = SyntheticData(RECORDS_PER_SHARD / FULL_RECORD_COUNT, 0, ensemble.label_names)
     table = pa.concat_tables(iterate_records(synthetic, ensemble.label_names))
     table, shard = validate_records(table, ensemble).combine_chunks(), InMemoryShard(specification)
-    newest_rows = np.argsort(table["created_at"].to_numpy())[-480:]
+    newest_rows = np.argsort(table["created_at"].to_numpy())[-2 * arguments.new_records :]
     shard.ingest(table.take(np.setdiff1d(np.arange(len(table)), newest_rows)))
     jobs = {"import": shard.create_job("train")}
     for rows in np.array_split(newest_rows, 2):
         shard.train()
-        for batch_rows in np.array_split(rows, 8):
+        for batch_rows in np.array_split(rows, arguments.batches):
             shard.ingest(table.take(batch_rows))
     jobs["ingest"] = shard.create_job("train")
     user_ids = np.random.default_rng(0).choice(synthetic.user_count, WAVE_USERS_PER_SHARD)
@@ -105,6 +105,8 @@ def measure_cases(process_index: int) -> list[list[float]]:
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("cases", nargs="*", default=["kernel", "wave", "ingest", "rewrite", "import"])
 parser.add_argument("--labels", type=int, default=0)
+parser.add_argument("--new-records", type=int, default=240, help="the live records that a job compacts")
+parser.add_argument("--batches", type=int, default=8, help="the number of batches that hold them")
 parser.add_argument("--processes", type=int, default=1)
 parser.add_argument("--repeats", type=int, default=11)
 parser.add_argument("--profile", action="store_true", help="print the milliseconds of each function by itself")

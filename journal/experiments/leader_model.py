@@ -9,7 +9,7 @@ import heapq
 import itertools
 import random
 import time
-from collections import defaultdict
+from collections import defaultdict, deque
 from functools import partial
 
 import msgspec
@@ -31,6 +31,9 @@ FLAGS = {
     "job": (0.25, "duration of a retrain from nothing, with its overhead"),
     "compute": (0.0, "above 0, a retrain holds its trainer's core for this long"),
     "latency": (0.0, "with --compute, the duration of its reads and writes"),
+    "slices": (0.0, "with --compute, the share of the slices that a wave's job trains; 0: by its duration"),
+    "spread": (0.0, "with --compute, the standard deviation of the logarithm of a node's speed"),
+    "hop": (0.0, "with --compute, the mean delay of a message between a trainer and the leader"),
     "rewrite": (0.6, "duration of a rewrite"),
     "records": (5000.0, "rate of records"),
     "batches": (5.0, "rate of batches"),
@@ -41,8 +44,9 @@ FLAGS = {
     "sum_change": (0.002, "the same for each of up to 512 changed voters"),
     "delta": (0.0, "above 0, the duration of a load that changes up to 8 voters"),
     "commit": (0.01, "duration of a commit"),
+    "commit_rate": (50e6, "bytes of a commit"),
     "archive": (0.03, "duration of a write to the archive"),
-    "cpu": (0.0, "1: the leader's CPU time delays it"),
+    "cpu": (0.0, "this multiple of the leader's CPU time delays it"),
     "seconds": (40.0, "simulated time"),
     "seed": (0, "seed"),
 }
@@ -85,7 +89,12 @@ class Cluster:
         self._leader = Leader(self.machine, b"")
         self._commit_number, self._feed_cursor, self._archived = 1, 0, (0, 0)
         self._busy_time, self._is_tick_due = 0.0, False
-        self._started_attempts, self._core_times, self._sent_times = set(), {}, {}
+        self._started_attempts, self._sent_times = set(), {}
+        # By trainer id, the jobs that have read their inputs. The first computes.
+        self._core_queues = defaultdict(deque)
+        self._slowdowns = {node.name: self._random.lognormvariate(0, options.spread) for node in self._nodes}
+        # By shard index, when the wave's first job has finished.
+        self.wave_job_times = {}
         # By the kind of an erasure and its state.
         self.durations, self.voting_shares = defaultdict(list), []
 
@@ -146,7 +155,7 @@ class Cluster:
             case events.Commit(changes):
                 self._commit_number += 1
                 size = sum(len(key) + len(value or b"") for key, value in (changes.state | changes.serving).items())
-                return self.options.commit + size / 50e6, events.Committed(self._commit_number)
+                return self.options.commit + size / self.options.commit_rate, events.Committed(self._commit_number)
             case events.AppendEntry(entry):
                 size = sum(len(erasure.tombstones) for erasure in entry.erasures)
                 return 0.004 + size / 128e6, events.EntryAppended(formats.LedgerHead(entry.sequence))
@@ -178,15 +187,36 @@ class Cluster:
         if job.kind == "rewrite" or not shard.untrained:
             seconds = (options.rewrite if job.kind == "rewrite" else INGEST_JOB_SECONDS) * draw_factor(0.9, 1.1)
         elif options.compute:
-            start_time = max(self.now + options.latency / 3, self._core_times.get(attempt.trainer_id, 0))
-            end_time = self._core_times[attempt.trainer_id] = start_time + options.compute * draw_factor(0.8, 1.2)
-            if not job.is_pipelined:
-                self.call_later(end_time - self.now, self.send_request, protocol.AnnounceJobEnd(job.attempt_id))
-            seconds = end_time - self.now + 2 / 3 * options.latency
+            self.call_later(self._draw_hop_seconds() + options.latency / 3, self._queue_job, shard, attempt)
+            return
         else:
             is_wave = shard.untrained[-1].record.status.id_count > 1
             seconds = options.job * (1 if is_wave else draw_factor(0.4, 1)) * draw_factor(0.9, 1.1)
         self.call_later(seconds, self._finish_job, shard, job)
+
+    def _draw_hop_seconds(self):
+        return self._random.expovariate(1) * self.options.hop
+
+    def _queue_job(self, shard, attempt):
+        (queue := self._core_queues[attempt.trainer_id]).append((shard, attempt))
+        if len(queue) == 1:
+            self._compute_job(queue, 0)
+
+    def _compute_job(self, queue, done_share):
+        """A job computes in four steps, before each of which it notices its cancellation."""
+        options, (shard, attempt) = self.options, queue[0]
+        if done_share < 1 and attempt.job.attempt_id in self._started_attempts:
+            slowdown = self._slowdowns[self.machine.trainers.trainers[attempt.trainer_id].node_name]
+            seconds = options.compute / 4 * slowdown * self._random.uniform(0.6, 1.4)
+            self.call_later(seconds, self._compute_job, queue, done_share + 1 / 4)
+            return
+        if done_share == 1 and not attempt.job.is_pipelined:
+            announcement = protocol.AnnounceJobEnd(attempt.job.attempt_id)
+            self.call_later(self._draw_hop_seconds(), self.send_request, announcement)
+        self.call_later(2 / 3 * options.latency + self._draw_hop_seconds(), self._finish_job, shard, attempt.job)
+        queue.popleft()
+        if queue:
+            self._compute_job(queue, 0)
 
     def _finish_job(self, shard, job):
         if job.attempt_id not in self._started_attempts:
@@ -204,7 +234,10 @@ class Cluster:
             for status in statuses
         )
         model = create_model(index, job.attempt_id, sequence, snapshot.batch_number)
-        trained_count = max(1, round(SLICE_COUNT * (self.options.compute / shard.full_training_seconds or 1)))
+        if sum(status.id_count for status in statuses) >= self.options.wave > 0:
+            self.wave_job_times.setdefault(index, self.now - self.options.wave_at)
+        share = self.options.slices or self.options.compute / shard.full_training_seconds or 1
+        trained_count = max(1, round(SLICE_COUNT * share))
         has_erased_records = bool(shard.unclean) and shard.unclean[0].sequence <= sequence
         self.send_request(report(has_erased_records, model, results, SLICE_COUNT, trained_count))
 
@@ -384,6 +417,8 @@ def main():
     cluster.run_until(options.seconds)
     for (kind, state), seconds in sorted(cluster.durations.items()):
         print(kind, state, "median, p99, maximum:", np.percentile(seconds, [50, 99, 100]).round(2))
+    if times := list(cluster.wave_job_times.values()):
+        print("wave jobs, half, 90%, last:", np.percentile(times, [50, 90, 100]).round(2))
     core_count = cluster.cpu_seconds / (options.seconds - WARM_UP_SECONDS)
     print(f"voting {np.mean(cluster.voting_shares):.3f}, cores {core_count:.3f}")
     print({name: count for name, count in cluster.machine.dispatcher.started_job_counts.items() if count})
