@@ -89,7 +89,7 @@ def test_short_job_of_an_individual_erasure_overtakes_a_wave_that_is_not_long(
     assert ([job.snapshot.shard_index for job in driver.list_jobs()] == [15]) == overtakes
 
 
-@pytest.mark.parametrize(("node_count", "expected_count"), [(8, 6), (48, 1)])
+@pytest.mark.parametrize(("node_count", "expected_count"), [(8, 6), (9, 1), (48, 0)])
 def test_wave_on_many_nodes_gets_few_sweep_rounds(node_count, expected_count):
     driver = ControlDriver(node_count=node_count)
     driver.erase(*list(range(8)) * BULK_ID_COUNT)

@@ -25,8 +25,9 @@ MIN_ROUND_INTERVAL_SECONDS = 0.1
 MAX_VIEWS_PER_SECOND = 160
 MAX_ROUND_INTERVAL_SECONDS = 1
 # In a wave each view lists most shards, and makes each store delete and read files. Most of that can follow the wave.
-MAX_WAVE_VIEWS_PER_SECOND = 16
-MAX_WAVE_ROUND_INTERVAL_SECONDS = 6
+MAX_WAVE_VIEWS_PER_SECOND = 4
+MAX_WAVE_ROUND_INTERVAL_SECONDS = 10
+MIN_WAVE_PACED_NODE_COUNT = 9
 PIN_TIMEOUT_SECONDS = 60
 MAX_PINS = 256
 
@@ -124,7 +125,7 @@ class PurgeTracker:
         is_awaited = bool(self.sweeping) and self.sweeping[-1].required_round > self.round
         min_seconds = MIN_ROUND_INTERVAL_SECONDS if is_awaited else ROUND_INTERVAL_SECONDS
         interval_seconds = max(min_seconds, _compute_paced_interval_seconds(len(self._membership.members)))
-        if is_wave_running and len(self._membership.members) > MAX_WAVE_VIEWS_PER_SECOND * ROUND_INTERVAL_SECONDS:
+        if is_wave_running and len(self._membership.members) >= MIN_WAVE_PACED_NODE_COUNT:
             wave_seconds = len(self._membership.members) / MAX_WAVE_VIEWS_PER_SECOND
             interval_seconds = min(wave_seconds, MAX_WAVE_ROUND_INTERVAL_SECONDS)
         if self._staged_view is not None or now < self._round_time + interval_seconds:
