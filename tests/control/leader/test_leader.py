@@ -197,13 +197,14 @@ def test_time_in_the_socket_of_a_stalled_leader_counts_and_clock_skew_does_not(
 
 
 def test_small_submission_overtakes_a_wave_and_the_queue_is_reported_to_the_scheduler(driver):
-    id_counts = {"first": MAX_ENTRY_TOMBSTONES, "second": MAX_ENTRY_TOMBSTONES, "third": 100, "individual": 1}
+    id_counts = {"first": MAX_ENTRY_TOMBSTONES + 1, "second": MAX_ENTRY_TOMBSTONES - 50, "rest": 50, "third": 100}
+    id_counts["individual"] = 1
     for name, count in id_counts.items():
         request = protocol.ErasureRequest(name, 0, bytes(TOMBSTONE_BYTES * count), bytes(2 * count))
         driver.send_event(events.RequestReceived(protocol.SubmitErasures([request]), name))
     for lookup in driver.take_commands(events.ReadFinishedErasures):
         driver.send_event(events.FinishedErasuresRead(lookup.lookup_id, {}))
-    for names in (["first"], ["individual", "second"], ["third"]):
+    for names in (["first"], ["individual", "second", "rest"], ["third"]):
         assert driver.machine.queued_id_count == sum(id_counts.values())
         (append,) = driver.take_commands(events.AppendEntry)
         assert [erasure.id for erasure in append.entry.erasures] == names

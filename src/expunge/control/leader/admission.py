@@ -25,7 +25,8 @@ from expunge.format_versions import LEDGER_ENTRY_FORMAT
 from expunge.formats import TOMBSTONE_BYTES, ErasureStatus, LedgerEntry, LedgerErasure, LedgerHead
 from expunge.protocol import SubmitErasures
 
-MAX_ENTRY_TOMBSTONES = 400_000
+# Only a single submission exceeds it.
+MAX_ENTRY_TOMBSTONES = 500_000
 MAX_ENTRY_ERASURES = 4000
 # About 200 MB. A refused list is sent again after a pause, in which the retrains start without it.
 MAX_QUEUED_TOMBSTONES = 6_000_000
@@ -245,7 +246,8 @@ class ErasureAdmission:
         for queue in self._queues:
             tombstone_count = erasure_count = 0
             while queue and queue[0].lookup.statuses is not None:
-                if tombstone_count >= MAX_ENTRY_TOMBSTONES or erasure_count >= MAX_ENTRY_ERASURES:
+                is_full = tombstone_count + queue[0].tombstone_count > MAX_ENTRY_TOMBSTONES
+                if erasure_count and (is_full or erasure_count >= MAX_ENTRY_ERASURES):
                     break
                 submissions.append(queue.popleft())
                 tombstone_count += submissions[-1].tombstone_count
