@@ -5,6 +5,7 @@ import pytest
 from expunge import protocol
 from expunge.control.leader.polls import answer_poll
 from expunge.control.nodes.trainers import TRAINER_TIMEOUT_SECONDS
+from expunge.control.scheduling import dispatcher
 from tests.support.control import TICK_SECONDS, ControlDriver
 
 
@@ -70,6 +71,23 @@ def test_trainer_holds_fewer_jobs_as_the_queue_shortens():
     assert (job_counts[0], job_counts[-1], len(job_counts)) == (6, 1, 16), "no trainer is idle before the last round"
     driver.advance_time(TICK_SECONDS)
     assert driver.get_state(erasure_id) == "retrained"
+
+
+def test_pipelines_of_a_large_wave_fill_over_several_iterations(monkeypatch):
+    monkeypatch.setattr(dispatcher, "MAX_EXAMINED_SHARDS", 6)
+    driver = ControlDriver(shard_count=64, trainer_count=4, record_count=300, training_seconds=0.001)
+    driver.advance_time(TICK_SECONDS)
+    run_iteration, job_counts = driver.run_iteration, []
+
+    def count_jobs(**arguments):
+        run_iteration(**arguments)
+        job_counts.append([len(trainer.list_jobs()) for trainer in driver.machine.trainers.trainers.values()])
+
+    driver.run_iteration = count_jobs
+    driver.erase(*range(64))
+    driver.advance_time(0)
+    assert min(job_counts[0]) == 1, "every trainer starts in the first iteration"
+    assert list(map(sum, job_counts)) == [6, 18, 32, 32]
 
 
 def test_job_for_live_records_needs_only_its_assignment_and_its_report():

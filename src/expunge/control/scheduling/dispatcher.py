@@ -74,7 +74,7 @@ class Dispatcher:
         self._unix_time = 0.0
         self._reconcile_time = -math.inf
         self._ingest_jobs_per_second: float = scheduler.INGEST_JOBS_PER_SECOND
-        self._pipelines = JobPipelines(trainers)
+        self._pipelines = JobPipelines(trainers, MAX_EXAMINED_SHARDS)
         self._load = ErasureLoad(self.conditions, erasures, trainers)
         # The shards whose ready times assumed a wave or steady erasures.
         self._deferred_shards: dict[Shard, None] = {}
@@ -127,6 +127,7 @@ class Dispatcher:
         self._examine_changed_shards()
         for shard in self._resource_waits.release_shards():
             self._queue_shard(shard)
+        self._pipelines.start_iteration(self._count_waiting_shards(job_classes.RETRAIN))
         for queue in self._queues.values():
             self._release_jobs()
             queue.start_jobs()

@@ -3,6 +3,8 @@
 Otherwise its core would be idle during each job's reads and durable writes, and until the leader's next commit. A job
 cannot leave its trainer, so each holds fewer as the queue shortens, and the last ones go to whichever is free
 (journal/decisions/wave-pipeline.md).
+
+No job of an iteration is sent before its end. So the pipelines fill over several, and the first jobs run meanwhile.
 """
 
 from expunge.catalog import is_plug_in
@@ -13,10 +15,21 @@ from expunge.protocol import MAX_ENDING_JOBS, Job
 
 
 class JobPipelines:
-    def __init__(self, trainers: TrainerPool) -> None:
+    def __init__(self, trainers: TrainerPool, min_start_limit: int) -> None:
+        """An iteration frees slots for `min_start_limit` jobs, or for twice as many as the last one has started."""
         self._trainers = trainers
+        self._min_start_limit = self._start_limit = min_start_limit
+        self._start_count = 0
+        # An ordered set of the trainers that have room for another job, and get it in a later iteration.
+        self._deferred_trainer_ids: dict[str, None] = {}
         # The share of its shard's slices that the last pipelined job has trained. It is low for new accounts.
         self._slice_share = 1.0
+
+    def start_iteration(self, waiting_count: int) -> None:
+        self._start_limit, self._start_count = max(self._min_start_limit, 2 * self._start_count), 0
+        trainer_ids, self._deferred_trainer_ids = self._deferred_trainer_ids, {}
+        for trainer_id in trainer_ids if waiting_count else ():
+            self._release_slot(trainer_id, waiting_count)
 
     def should_pipeline_job(self, shard: Shard, job: Job, waiting_count: int) -> bool:
         """`waiting_count` other retrains wait for a slot. The job of an individual erasure waits behind none."""
@@ -32,6 +45,7 @@ class JobPipelines:
 
     def record_start(self, shard: Shard, attempt: Attempt, waiting_count: int) -> None:
         if attempt.job.is_pipelined:
+            self._start_count += 1
             earlier_count = len(self._trainers.trainers[attempt.trainer_id].ending_jobs)
             attempt.queue_seconds = earlier_count * self._slice_share * shard.full_training_seconds
             self._release_slot(attempt.trainer_id, waiting_count)
@@ -51,6 +65,15 @@ class JobPipelines:
         if trainer is None or (job := trainer.slots.get(SlotKind.TRAINING)) is None or not job.is_pipelined:
             return
         (shard, attempt), job_count = self._trainers.get_attempt(job.attempt_id), 1 + len(trainer.ending_jobs)
+        if not self._has_room(shard, job_count, waiting_count):
+            return
+        if self._start_count + self._trainers.count_free_slots("train") < self._start_limit:
+            self._trainers.release_slot_early(attempt)
+        else:
+            self._deferred_trainer_ids[trainer_id] = None
+
+    def _has_room(self, shard: Shard, job_count: int, waiting_count: int) -> bool:
+        """Return whether a trainer with `job_count` jobs like that of `shard` should get another."""
         # Even at half of the others' speed, it should finish its jobs before they have emptied the queue. That counts
         # for less if the jobs together compute for less time than it takes to replace one.
         is_brief = job_count * self._slice_share * shard.full_training_seconds < scheduler.DISPATCH_SECONDS / 2
@@ -60,5 +83,5 @@ class JobPipelines:
             idle_seconds = self._trainers.compute_median_job_seconds() - compute_seconds
             is_brief = idle_seconds > max(scheduler.DISPATCH_SECONDS, job_count * compute_seconds)
         round_count = waiting_count / len(self._trainers.trainers)
-        if scheduler.is_shorter_than_dispatch(shard) or round_count >= (job_count / 2 if is_brief else 2 * job_count):
-            self._trainers.release_slot_early(attempt)
+        min_round_count = job_count / 2 if is_brief else 2 * job_count
+        return scheduler.is_shorter_than_dispatch(shard) or round_count >= min_round_count
