@@ -22,6 +22,7 @@ from expunge.control.leader.term import Leader
 from expunge.control.machine import ControlMachine
 from expunge.control.state.deltas import apply_page_deltas
 from expunge.control.state.entities import ShardRecord, get_shard_key
+from expunge.control.versions.announced_voters import ReceivedAnnouncement
 
 # Each flag's default and help. Durations are seconds, and rates are for each second.
 FLAGS = {
@@ -292,6 +293,7 @@ class Predictor:
         # By voters: the remaining processor time, and the functions that wait for the sum.
         self._running_sums = {}
         self._announcement, self._is_prefetching, self._is_prefetching_fence = None, False, False
+        self._received = ReceivedAnnouncement()
         self._send_poll()
         cluster.repeat_call(self._advance_sums, lambda: STEP_SECONDS)
 
@@ -317,6 +319,8 @@ class Predictor:
         if poll.number != self._poll_number:
             return
         self._active_version = update.active_version
+        update = self._received.restore_omitted_voters(update)
+        self._received.record_announcement(update)
         if update.header.version > self._known_version:
             self._pages, self._known_version = pages | apply_page_deltas(pages, update), update.header.version
             voters = ((index, item.key) for page in self._pages.values() for index, item in page.voters.items())
