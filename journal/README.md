@@ -123,6 +123,7 @@ before the split into subpackages.
 - [One scheduler](decisions/one-scheduler.md)
 - [The node agent, and the leader's fan-out](decisions/node-agent.md)
 - [The leader's thread](decisions/leader-thread.md)
+- [From a wave's last job to `retrained`](decisions/wave-tail.md)
 - [Steady erasures are not a wave](decisions/steady-erasures.md)
 - [Several retrains in one trainer](decisions/wave-pipeline.md)
 - [What an acknowledgment waits for](decisions/acknowledgment-path.md)
