@@ -23,7 +23,7 @@ The name alone fences. The content gives the location for the message, and lets 
 The first fix applied that only to a controller that had left its rest. A second independent test killed the controllers between the claim and their next listing. The grantors ran on, and the new controllers, being at rest,
 again took the file for an outage: 200 for all 30 s. With a readable claim the same happened if the ledgers were frozen, since a new controller read its incarnation from them before it listed anything.
 
-The rule is now that **a check needs only the listing**. Every controller takes the same path to it, and falls back on a file with its node's last incarnation if the ledger takes over a second. That file needs no sync, because it matters
+The rule is now that **a check needs only the listing**. Every controller takes the same path to it, and falls back on a file with its node's last incarnation if the ledger takes over 0.8 s. The read of the claim has the same timeout, since a third test made it hang. That file needs no sync, because it matters
 only while the node's grantor survives. A verdict at rest is still not stored. In the three combinations, the last answer came 7.0, 7.7 and 7.8 s after the claim; a replacement waits 10.5 s.
 
 Assuming incarnation 1 without the ledger would need no file, but would tell a moved or copied cluster that it was replaced while its ledgers start.

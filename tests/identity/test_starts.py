@@ -12,6 +12,7 @@ from expunge.errors import ClusterReplacedError, IdentityConflictError, InvalidI
 from expunge.services.controller.archive_client import ArchiveClient
 from expunge.services.controller.incarnation import ReplacementMonitor, claim_archives
 from expunge.services.pauses import PauseDetector
+from expunge.storage.archive.claims import ClaimDirectory
 from expunge.storage.archive.search import find_archives
 from tests.support import identities
 from tests.support.disks import read_files
@@ -168,7 +169,7 @@ async def run_one_check(monitor, pauses, monkeypatch):
 
 
 @pytest.mark.parametrize("ledger_state", ["running", "down", "frozen"])
-@pytest.mark.parametrize("claim_state", ["absent", "readable", "damaged"])
+@pytest.mark.parametrize("claim_state", ["absent", "readable", "damaged", "hanging"])
 async def test_restarted_controller_notices_a_replacement(
     create_settings, tmp_path, monkeypatch, ledger_state, claim_state
 ):
@@ -180,6 +181,9 @@ async def test_restarted_controller_notices_a_replacement(
     if claim_state == "damaged":
         (claim_path,) = tmp_path.glob("archive/**/claims/000002_*")
         claim_path.write_bytes(b"")
+
+    if claim_state == "hanging":
+        monkeypatch.setattr(ClaimDirectory, "_read_claim", lambda *arguments: asyncio.Event().wait())
 
     async def fail_read(keys):
         if ledger_state == "frozen":

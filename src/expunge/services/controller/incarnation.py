@@ -13,7 +13,7 @@ from expunge.errors import ClusterReplacedError, IdentityConflictError, Unavaila
 from expunge.identity.claims import Claim, Incarnation, is_replaced, plan_start
 from expunge.services.controller.archive_client import ArchiveClient
 from expunge.services.pauses import PauseDetector
-from expunge.storage.archive.claims import CHECK_PAUSE_SECONDS, create_replaced_error, take_over
+from expunge.storage.archive.claims import CHECK_PAUSE_SECONDS, READ_TIMEOUT_SECONDS, create_replaced_error, take_over
 from expunge.storage.archive.ledger_archive import LedgerArchive
 from expunge.storage.archive.location import create_claim, describe_other_location
 from expunge.storage.archive.search import ArchiveSearch, check_default_id, find_archive
@@ -22,8 +22,6 @@ from expunge.storage.ledger.protocol import create_item
 from expunge.storage.objects.backends import open_prefix_claim
 
 RETRY_DELAY_SECONDS = 0.2
-# With CHECK_PAUSE_SECONDS, this is below CHECK_INTERVAL_SECONDS.
-LEDGER_TIMEOUT_SECONDS = 1
 INCARNATION_FILE_NAME = "incarnation.json"
 
 
@@ -154,7 +152,7 @@ class ReplacementMonitor:
             await self._client.read_record()
             return True
         try:
-            await asyncio.wait_for(self._client.read_record(), LEDGER_TIMEOUT_SECONDS)
+            await asyncio.wait_for(self._client.read_record(), READ_TIMEOUT_SECONDS)
         except (UnavailableError, TimeoutError):
             return False
         return True

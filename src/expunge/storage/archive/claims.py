@@ -27,6 +27,8 @@ logger = logging.getLogger(__name__)
 CHECK_INTERVAL_SECONDS = 5
 # The rest of the interval is for the listing, the end of the term, and the grantors' next poll.
 CHECK_PAUSE_SECONDS = 3
+# A check goes on without the ledger's record, or without a claim's content, after this time.
+READ_TIMEOUT_SECONDS = 0.8
 
 
 class ClaimDirectory:
@@ -77,8 +79,8 @@ class ClaimDirectory:
         if (highest := max(await self.list_incarnations(), default=incarnation)) <= incarnation:
             return None
         try:
-            return await self._read_claim(highest)
-        except UnavailableError:
+            return await asyncio.wait_for(self._read_claim(highest), READ_TIMEOUT_SECONDS)
+        except (UnavailableError, TimeoutError):
             return Claim("", highest, Location(()))
 
     async def _read_claim(self, incarnation: Incarnation) -> Claim:
