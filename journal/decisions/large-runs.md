@@ -125,3 +125,13 @@ or a driver could hand its schedule to another when it falls behind. The limit i
 
 **The question, written before it:** what do the slots wait for during half of a wave, and which machines are last in the 2 s after it? Every node records its jobs, its sums and its CPU, disk and network use. On loopback the slots
 do not wait, and `production` has a quarter of the jobs and a third of the machines that a version must reach. The drivers are those with the least steal time among some spare machines.
+
+9bb8d382, 200 core-hours, 22 drivers. Of those hours, 35 were idle, because I gave the other drivers a flag that only the first has. The hosts took 10 to 16% of the nodes' CPU time in the waves, and up to half on some.
+**The run was complete, and failed the same check once:** one driver had 8,746 predictions over 1 s in the first 1.1 s of its load, two minutes before the first wave. Its host took 3.5 CPU-seconds from it in that period. No other request took over 0.5 s.
+Recall stayed above 99%, the scores equalled independent training, and all audits matched. The import took 248 s. A profiler sampled the leader and its ledger throughout.
+
+| 500,000 accounts | New | Adjacent | Uniform |
+|---|---|---|---|
+| **Recovery**, s | 5.3 | 7.6 | **7.7** |
+| Purged, s | 20 | 66 | 99 |
+| One erasure acknowledged, p50, s: before the wave; in it | 0.42; 1.05 | 0.93; 1.63 | 0.71; 1.72 |
