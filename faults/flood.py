@@ -30,6 +30,8 @@ class Flood(msgspec.Struct, kw_only=True):
     id_count: int = 1
     id_prefix: str = ""
     is_asynchronous: bool = True
+    # A 429 with this text is from a queue in front of the intended one. It neither ends the flood nor counts.
+    ignored_refusal: str | None = None
 
 
 class FloodResult(msgspec.Struct):
@@ -42,7 +44,7 @@ async def run_flood(flood: Flood) -> FloodResult:
     result, numbers, is_full = FloodResult(Counter(), []), itertools.count(), asyncio.Event()
     headers = {"Authorization": f"Bearer {flood.token}", "Content-Type": "application/json"}
     headers |= {"Prefer": "respond-async"} if flood.is_asynchronous else {}
-    is_stopped = False
+    is_stopped, ignored_count = False, 0
 
     def report_limit(message: str) -> None:
         if not is_full.is_set():
@@ -50,8 +52,9 @@ async def run_flood(flood: Flood) -> FloodResult:
             is_full.set()
 
     async def send_requests(session: aiohttp.ClientSession, url: str) -> None:
+        nonlocal ignored_count
         while not is_stopped:
-            if (number := next(numbers)) >= flood.max_count:
+            if (number := next(numbers)) - ignored_count >= flood.max_count:
                 report_limit("no refusal")
             body = flood.body or {"user_ids": [f"{flood.id_prefix}-{number}-{i}" for i in range(flood.id_count)]}
             status = 0
@@ -59,7 +62,9 @@ async def run_flood(flood: Flood) -> FloodResult:
                 async with session.post(url, data=msgspec.json.encode(body)) as response:
                     content, status = await response.read(), response.status
             result.status_counts[status] += 1
-            if status == 429:
+            if status == 429 and flood.ignored_refusal and flood.ignored_refusal in content.decode():
+                ignored_count += 1
+            elif status == 429:
                 report_limit(content.decode())
             if status not in (200, 202):
                 await asyncio.sleep(_RETRY_DELAY_SECONDS)

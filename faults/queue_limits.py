@@ -93,7 +93,13 @@ async def fill_waiting_requests(target: Target) -> AsyncIterator[str]:
     """Without trainers, each request for a shard that the floor keeps in the vote holds its connection."""
     trainers = target.cluster.list_processes("trainer")
     yield await _fill_queue(
-        target, trainers, "/v1/erasures", connection_count=20_000, max_count=22_000, is_asynchronous=False
+        target,
+        trainers,
+        "/v1/erasures",
+        connection_count=20_000,
+        max_count=22_000,
+        is_asynchronous=False,
+        ignored_refusal="s for the leader",  # The admission window of a gateway.
     )
 
 

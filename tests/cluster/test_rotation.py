@@ -198,6 +198,13 @@ def test_rotation_restarts_no_node_fails_no_request_and_old_receipts_still_verif
             receipts = [old_receipt, client.get_receipt(user_id="nobody")]
         assert len({verify_receipt(render_page(item).encode(), public_keys).key_fingerprint for item in receipts}) == 2
 
+        # A node that starts after `retire` has only the new values.
+        cluster.stop_node("c")
+        cluster.start_nodes("c")
+        get_json_output("status", "--wait-healthy", "--data-directory", cluster.get_data_directory("c"))
+        assert [predict(cluster.get_url("c", "predictor"), token) for token in tokens] == [401, 200]
+        assert cluster.send_request(f"{urls[2]}/v1/status", old_secrets.token).status == 401
+
 
 async def check_etcd_authority(node, old_secrets, new_secrets):
     """Both clients trust the member, so only its own authorities can refuse one."""
