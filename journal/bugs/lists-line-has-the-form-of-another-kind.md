@@ -3,7 +3,7 @@
 A footer whose label can be a name or a note, such as `Samtals,500` below first names, erases user 500 if 500 is neither a count nor a sum, unless it follows the label and is far shorter than the ids. A row with swapped cells is misread if both columns have one form and similar lengths, or its note is a user. Above the header, an id is skipped if it reads as a date or a code (`Also erase 2026`, `Nr28`), or has no records and is not alone in its cell or has another form than the listed ids.
 The counts of a summary without a heading are read as ids, and so are two short numbers that `cat` has joined.
 
-Status: open.
+Status: fixed. The last section has the outcome; the others describe the earlier releases.
 
 ## Found by
 

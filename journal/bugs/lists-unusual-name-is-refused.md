@@ -2,7 +2,7 @@
 
 Among full names, a first or last request is refused as a total if its name has one word, is in lower case or is in a script without case. So is the only user name without a digit. Delete the row, and pass its id as an argument.
 
-Status: open.
+Status: fixed. The last section has the outcome; the others describe the earlier releases.
 
 ## Found by
 
