@@ -164,7 +164,7 @@ async def test_poll_of_a_loading_predictor_waits_for_its_successor_in_a_large_cl
 
 
 async def test_reports_that_arrive_during_a_call_share_the_next_and_get_their_own_results(node, monkeypatch):
-    monkeypatch.setattr("expunge.services.agent.reports.MIN_BATCHED_NODE_COUNT", 0)
+    monkeypatch.setattr("expunge.services.agent.server.Agent._count_nodes", lambda _: 10**6)
     reports = [protocol.AnnounceJobEnd(attempt_id) for attempt_id in range(3)]
     first = asyncio.create_task(node.leader.call(reports[0]))
     _, first_reply = await node.calls.get()
@@ -177,6 +177,20 @@ async def test_reports_that_arrive_during_a_call_share_the_next_and_get_their_ow
     reply.set_result([(AttemptClosedError.code, "closed"), None])
     results = await asyncio.gather(first, *others, unbatched, return_exceptions=True)
     assert [type(result) for result in results] == [NoneType, AttemptClosedError, NoneType, NoneType]
+
+
+async def test_report_waits_only_a_bounded_time_for_an_unanswered_call(node, monkeypatch):
+    monkeypatch.setattr("expunge.services.agent.server.Agent._count_nodes", lambda _: 16)
+    first = asyncio.create_task(node.leader.call(protocol.AnnounceJobEnd(1)))
+    _, first_reply = await node.calls.get()
+    second = asyncio.create_task(node.leader.call(protocol.AnnounceJobEnd(2)))
+    batch, reply = await node.calls.get()
+    assert batch == ReportJobs([protocol.AnnounceJobEnd(2)], [])
+    reply.set_result([None])
+    await second
+    assert not first.done()
+    first_reply.set_result([None])
+    await first
 
 
 async def test_error_of_the_leader_reaches_the_caller(node):
