@@ -58,6 +58,21 @@ def test_batch_supersedes_that_of_its_agent_and_expires_after_its_own_time(drive
     assert (caller, [reply is not None for reply in result.replies]) == ("second", [True, True])
 
 
+def test_batch_of_known_trainers_is_answered_by_the_commit_during_which_it_arrives(driver):
+    known, unknown = (PollTrainers(name, 0, [protocol.PollJobs(name, "node-0", [])]) for name in ("known", "unknown"))
+    driver.run_iteration(known=known)
+    driver.send_event(events.RequestReceived(protocol.OpenIngest(), "ingest"))
+    driver.send_event(events.Tick())
+    for batch in (known, unknown):
+        driver.send_event(events.RequestReceived(batch, batch.agent_id))
+    driver.send_event(events.Tick())
+    assert not driver.take_commands(events.SendReply)
+    assert list(driver.machine.trainers.trainers) == ["known"]
+    driver.finish_commit()
+    assert {reply.caller for reply in driver.take_commands(events.SendReply)} == {"ingest", "known"}
+    assert list(driver.run_iteration()) == ["unknown"]
+
+
 def test_predictor_that_a_later_batch_lacks_times_out(driver):
     polls = create_idle_polls(2)
     driver.run_iteration(first=PollPredictors("agent", 0.5, polls))

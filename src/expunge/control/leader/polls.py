@@ -98,6 +98,12 @@ def apply_poll(machine: ControlMachine, request: protocol.Request[Any]) -> None:
         machine.handle_request(request)
 
 
+def record_trainer_heartbeats(machine: ControlMachine, request: protocol.Request[Any], now: float) -> bool:
+    """Return whether `request` is a batch of known trainers, for which `apply_poll` would do no more than this."""
+    polls = request.polls if isinstance(request, PollTrainers) else []
+    return bool(polls) and all(machine.trainers.record_known_poll(poll, now) for poll in polls)
+
+
 def answer_poll(machine: ControlMachine, request: protocol.Request[Any], is_expired: bool, now: float) -> Any:
     """Return the reply to `request`, or None if nothing has changed. An expired poll gets a reply where one exists."""
     match request:

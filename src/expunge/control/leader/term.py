@@ -7,7 +7,8 @@ Ordering requirements:
 1. An entry is durable in the ledger before the commit that admits it (I4; `admission.py`).
 2. A reply is sent only after the commit of the iteration that computed it, and a poll is answered only from committed
    state. A caller therefore never sees a state that a new leader would lack (P1).
-3. One commit is in progress at a time, and no request is applied meanwhile.
+3. One commit is in progress at a time, and no request is applied meanwhile. A batch of known trainers' polls is only a
+   heartbeat, so it joins that commit's requests.
 4. A commit watermark is written only after its commit has landed, and the machine learns of it only after the ledger
    has confirmed it. Acknowledgments, sweeps and the replies to ingests and changes of ensembles wait for that, so a
    rollback of the metadata store cannot undo them unnoticed (I4).
@@ -41,6 +42,7 @@ from expunge.control.leader.polls import (
     answer_poll,
     apply_poll,
     list_topics,
+    record_trainer_heartbeats,
     release_batch,
 )
 from expunge.control.leader.report_batches import ReportJobs, apply_reports
@@ -260,7 +262,12 @@ class Leader:
             self._queue_request(_PendingRequest(caller, partial(apply_reports, self.machine, request)))
         elif isinstance(request, POLL_TYPES):
             apply_request = partial(apply_poll, self.machine, request)
-            self._queue_request(_PendingRequest(caller, apply_request, poll=_create_held_poll(request, caller, now)))
+            pending = _PendingRequest(caller, apply_request, poll=_create_held_poll(request, caller, now))
+            can_join = self.is_committing and len(self._applied_requests) < MAX_UNANSWERED_REQUESTS
+            if can_join and record_trainer_heartbeats(self.machine, request, now):
+                self._applied_requests.append(pending)
+            else:
+                self._queue_request(pending)
         elif isinstance(request, protocol.PollGrantor):
             self._handle_serving_poll(_ServingPoll(request, caller, now))
         elif isinstance(request, protocol.SubmitErasures | protocol.OpenIngest) and self._is_full():
