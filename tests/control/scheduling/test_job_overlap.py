@@ -90,6 +90,18 @@ def test_pipelines_of_a_large_wave_fill_over_several_iterations(monkeypatch):
     assert list(map(sum, job_counts)) == [6, 18, 32, 32]
 
 
+@pytest.mark.parametrize(("start_limit", "expected_count"), [(8, 5), (9, 2)])
+def test_trainers_of_a_large_cluster_hold_four_more_jobs_than_their_share_of_the_queue(
+    monkeypatch, start_limit, expected_count
+):
+    monkeypatch.setattr(dispatcher, "MAX_EXAMINED_SHARDS", start_limit)
+    driver = ControlDriver(shard_count=22, trainer_count=4, record_count=10**5, training_seconds=0.2)
+    driver.erase(*range(22))
+    driver.advance_time(0)
+    job_counts = [len(trainer.list_jobs()) for trainer in driver.machine.trainers.trainers.values()]
+    assert min(job_counts) == expected_count
+
+
 def test_job_for_live_records_needs_only_its_assignment_and_its_report():
     driver = ControlDriver(trainer_count=1)
     driver.ingest_batch([0])

@@ -74,6 +74,12 @@ class JobPipelines:
 
     def _has_room(self, shard: Shard, job_count: int, waiting_count: int) -> bool:
         """Return whether a trainer with `job_count` jobs like that of `shard` should get another."""
+        trainer_count = len(self._trainers.trainers)
+        round_count = waiting_count / trainer_count
+        # With this many trainers, the leader's iterations and the commit of a group of models outlast several jobs. A
+        # slow node's last jobs are left to speculative attempts.
+        if 2 * trainer_count >= self._min_start_limit and job_count <= round_count + MAX_ENDING_JOBS // 2:
+            return True
         # Even at half of the others' speed, it should finish its jobs before they have emptied the queue. That counts
         # for less if the jobs together compute for less time than it takes to replace one.
         is_brief = job_count * self._slice_share * shard.full_training_seconds < scheduler.DISPATCH_SECONDS / 2
@@ -82,6 +88,5 @@ class JobPipelines:
             compute_seconds = self._slice_share * shard.full_training_seconds
             idle_seconds = self._trainers.compute_median_job_seconds() - compute_seconds
             is_brief = idle_seconds > max(scheduler.DISPATCH_SECONDS, job_count * compute_seconds)
-        round_count = waiting_count / len(self._trainers.trainers)
         min_round_count = job_count / 2 if is_brief else 2 * job_count
         return scheduler.is_shorter_than_dispatch(shard) or round_count >= min_round_count
