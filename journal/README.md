@@ -78,6 +78,7 @@ before the split into subpackages.
 - [Small ingest requests: one validation, one batch, and one rate for the cluster](decisions/small-ingests.md)
 - [The wide profile on separate machines](decisions/wide-runs.md)
 - [The large profile](decisions/large-runs.md)
+- [Where a large wave's time goes](decisions/large-time-breakdown.md)
 - [The production profile in 0.8.0](decisions/production-runs.md)
 - [Segment format](decisions/segment-format.md)
 - [Checkpoint format](decisions/checkpoint-format.md)
