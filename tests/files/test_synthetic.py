@@ -13,6 +13,8 @@ from expunge.models.arrow_inputs import get_inputs
 from expunge.models.metrics import compute_metrics
 from expunge.models.registry import load_model
 
+pytestmark = pytest.mark.xdist_group("synthetic")
+
 DATA = SyntheticData(scale=0.001, seed=3)
 
 

@@ -11,6 +11,8 @@ from expunge.models.metrics import compute_metrics
 from expunge.models.registry import load_model
 from expunge.training.audit import train_records
 
+pytestmark = pytest.mark.xdist_group("accuracy")
+
 DATA = SyntheticData(scale=0.001, seed=0)
 
 

@@ -28,6 +28,8 @@ from expunge.training.audit import train_records
 from tests.support.reference_subword import ReferenceSubwordTrainer, list_distinct_features, list_features
 from tests.support.subword import create_specification, create_texts, train_state, train_voters
 
+pytestmark = pytest.mark.xdist_group("subword_v2")
+
 SPECIFICATION = create_specification(2)
 MODEL = load_model(SPECIFICATION)
 RANDOM_WEIGHTS = np.random.default_rng(0).integers(-(2**20), 2**20, MODEL.weight_count, np.int32)

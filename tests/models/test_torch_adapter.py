@@ -12,6 +12,8 @@ from expunge.models.registry import load_model
 from expunge.models.weights import compute_weights_digest, decode_weights
 from expunge.training.training_state import LocalTrainingState
 
+pytestmark = pytest.mark.xdist_group("torch_adapter")
+
 
 @pytest.fixture(autouse=True)
 def torch():

@@ -59,7 +59,8 @@ def estimate_seconds(item: pytest.Item, file_durations: dict[str, dict[str, int]
     path, _, name = item.nodeid.partition("::")
     if path not in file_durations:
         return UNKNOWN_TEST_SECONDS
-    return file_durations[path].get(name, MIN_RECORDED_SECONDS if file_durations[path] else 0)
+    is_grouped = item.get_closest_marker("xdist_group") is not None  # The short tests of a group add up.
+    return file_durations[path].get(name, MIN_RECORDED_SECONDS if file_durations[path] else int(is_grouped))
 
 
 def order_units(units: list[WorkUnit], worker_count: int) -> list[WorkUnit]:

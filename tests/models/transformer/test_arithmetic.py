@@ -8,6 +8,8 @@ from expunge.models.base import Targets, pack_texts
 from expunge.models.transformer.kernels.optimizer import ADAPTER_STEP_FACTOR, SCRATCH_MATRIX_COUNT, update_adapter
 from tests.support.tiny_encoders import create_texts, create_transformer, write_tiny_encoder
 
+pytestmark = pytest.mark.xdist_group("transformer")
+
 
 @pytest.fixture
 def torch():

@@ -22,6 +22,8 @@ from expunge.models.registry import load_model
 from expunge.models.weights import compute_weights_digest, decode_weights, encode_weights
 from tests.support.tiny_encoders import create_texts, create_transformer
 
+pytestmark = pytest.mark.xdist_group("transformer")
+
 DIGEST_SCRIPT = """
 import sys
 from expunge.models.base import pack_texts

@@ -10,6 +10,8 @@ from expunge.storage.metadata.interface import MAX_TRANSACTION_BYTES, MAX_TRANSA
 from expunge.storage.metadata.sqlite_metadata import SqliteMetadataStore
 from tests.support.etcd_cluster import EtcdCluster, write_with_retries
 
+pytestmark = pytest.mark.xdist_group("metadata_contract")
+
 ALL_KEYS = ("", "\U0010ffff")
 
 
