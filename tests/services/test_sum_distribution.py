@@ -17,7 +17,9 @@ from expunge.control.replicas import get_layout
 from expunge.errors import OverloadedError, UnreadableModelsError
 from expunge.services.predictor import sum_loader
 from expunge.services.reducer import partial_sums, server
+from expunge.services.reducer.known_voters import MAX_WAIT_SECONDS, KnownVoters
 from expunge.services.sums import reducer_client, stripes
+from expunge.services.sums.protocol import UnknownVotersError, VoterDelta
 
 SHARD_COUNT = 40
 # Three rows of four, and a node that has no column.
@@ -64,6 +66,18 @@ async def test_busiest_node_sends_a_fenced_model_twice_at_any_node_count(models)
         costs = await cluster.load_version()
         assert costs["max_sent_mb"] * 1e6 < 2.6 * model_bytes
         assert costs["max_calls"] == 4
+
+
+@run_in_simulated_time
+async def test_only_the_first_caller_of_a_reducer_that_lacks_the_voters_must_send_them(models):
+    voters, known_voters = frozenset([models.create_voter(0)]), KnownVoters()
+    name = VoterDelta(KnownVoters().resolve_delta(VoterDelta(added=voters)).digest)
+    first_call, second_call = (asyncio.create_task(known_voters.wait_for_voters(name)) for _ in range(2))
+    with pytest.raises(UnknownVotersError):
+        await first_call
+    await asyncio.sleep(MAX_WAIT_SECONDS)
+    known_voters.resolve_delta(VoterDelta(added=voters))
+    assert (await second_call).voters == voters
 
 
 @run_in_simulated_time

@@ -6,6 +6,7 @@ both it and the division follow from those of the preceding set, at a cost that 
 
 import asyncio
 import contextlib
+import functools
 from collections import defaultdict
 from collections.abc import Iterable
 from typing import NamedTuple, TypeVar
@@ -13,6 +14,7 @@ from typing import NamedTuple, TypeVar
 from blake3 import blake3
 from msgspec import msgpack
 
+from expunge.catalog import MAX_SHARD_COUNT
 from expunge.control.replicas import ReplicaLayout, get_placement_group
 from expunge.errors import InvalidInputError
 from expunge.formats import Voter
@@ -25,6 +27,8 @@ Key = TypeVar("Key")
 MAX_KNOWN_SET_COUNT = 16
 # The predictors ask for a sum at about the same time. A request by digest waits this long for this node's.
 MAX_WAIT_SECONDS = 0.02
+# The first caller then sends its delta, which in a wave is as large as three stripes. The others wait for that.
+MAX_FOLLOWER_WAIT_SECONDS = 0.1
 _DIGEST_BYTES = 32
 
 
@@ -48,9 +52,17 @@ class NamedVoters(NamedTuple):
 NO_VOTERS = NamedVoters(frozenset(), b"", 0)
 
 
+@functools.lru_cache(maxsize=4 * MAX_SHARD_COUNT)
+def _hash_voter(voter: Voter) -> int:
+    """A voter is added to the whole set and to its owner's, and later removed from both."""
+    reference = voter.reference
+    return int.from_bytes(
+        blake3(msgpack.encode((reference.key, reference.digest, reference.node, voter.checksum))).digest()
+    )
+
+
 def _add_hashes(voters: VoterSet) -> int:
-    values = ((item.reference.key, item.reference.digest, item.reference.node, item.checksum) for item in voters)
-    return sum(int.from_bytes(blake3(msgpack.encode(value)).digest()) for value in values)
+    return sum(map(_hash_voter, voters))
 
 
 def _encode_digest(total: int) -> bytes:
@@ -69,6 +81,7 @@ class KnownVoters:
         # By digest, oldest first. Each has the delta by which this reducer learned it.
         self._sets: dict[bytes, tuple[NamedVoters, VoterDelta]] = {}
         self._has_changed = asyncio.Event()
+        self._awaited_digest = b""
 
     def resolve_delta(self, delta: VoterDelta) -> NamedVoters:
         """Return the one instance of equal sets, so that comparing them costs nothing. Raises UnknownVotersError."""
@@ -86,8 +99,9 @@ class KnownVoters:
     async def wait_for_voters(self, delta: VoterDelta) -> NamedVoters:
         """Like `resolve_delta`, after waiting briefly for an unknown base."""
         if delta.base_digest and delta.base_digest not in self._sets:
+            is_follower, self._awaited_digest = delta.base_digest == self._awaited_digest, delta.base_digest
             with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(MAX_WAIT_SECONDS):
+                async with asyncio.timeout(MAX_FOLLOWER_WAIT_SECONDS if is_follower else MAX_WAIT_SECONDS):
                     while delta.base_digest not in self._sets:
                         await self._has_changed.wait()
         return self.resolve_delta(delta)

@@ -14,7 +14,7 @@ from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
 from typing import Any
 
 from expunge.config import NodeConfig
-from expunge.errors import InvalidInputError, UnreadableModelsError
+from expunge.errors import ExpungeError, InvalidInputError, UnreadableModelsError
 from expunge.formats import Voter
 from expunge.models.fused_ensemble import Fusion, count_bytes
 from expunge.models.weights import Buffer
@@ -149,9 +149,24 @@ class SumService:
 
         rankings = {column: self._reducers.rank_roots(column, name) for column, name in enumerate(relay_names)}
         level = self._reducers.get_sum_level() - 1
-        results = await self._reducers.distribute_items(rankings, fetch_stripes, level, named.voters)
+        row_sum = None
+        if len(rows) > 1 and self._node_name in relay_names:
+            index = first_index + relay_names.index(self._node_name)
+            row_sum = asyncio.create_task(self._add_own_row(named, index, count))
+        try:
+            results = await self._reducers.distribute_items(rankings, fetch_stripes, level, named.voters)
+        finally:
+            if row_sum:
+                row_sum.cancel()
         stripes = {column: encoded for result in results for column, encoded in result}
         return [stripes[column] for column in rankings]
+
+    async def _add_own_row(self, named: NamedVoters, index: int, count: int) -> None:
+        """Start the stripe that this column's root will ask for, without waiting until the root knows `named`."""
+        row_index = next(row_index for row_index, row in enumerate(self._reducers.rows) if self._node_name in row)
+        if row := self._partitioner.divide_voters(named.voters).rows.get(row_index):
+            with contextlib.suppress(ExpungeError):
+                await self.reduce_stripe(row, index, count, StripeSource.OWNERS)
 
     async def _fetch_root_stripe(self, named: NamedVoters, stripe_id: StripeId) -> EncodedStripe:
         async def fetch_stripe(node: NodeConfig, _: object) -> EncodedStripe | UnreadableModelsError:
