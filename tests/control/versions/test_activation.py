@@ -93,28 +93,28 @@ def test_predictor_that_starts_gets_the_offer_only_if_it_cannot_read_the_active_
     assert activator.answer_poll(poll, [], True, 0).header.version == expected_version
 
 
-def test_predictor_that_skipped_an_offer_gets_all_its_pages_when_it_becomes_active():
-    registry, pages = PredictorRegistry(), {0: VoterPage({})}
+def create_pages(version):
+    return {0: VoterPage({0: create_reference("shard-0/1-model"), 1: create_reference(f"shard-1/{version}-model")})}
+
+
+def test_predictor_that_skipped_an_offer_gets_its_changes_when_it_becomes_active():
+    registry, pages = PredictorRegistry(), {version: create_pages(version) for version in (1, 2, 3)}
     activator = VersionActivator(registry, 1, 0)
     registry.record_poll(create_version_poll(1, "serving"), 0)
     for version in (1, 2, 3):
-        activator.record_commit(VersionSnapshot(VersionHeader(version, [version]), pages), version)
+        activator.record_commit(VersionSnapshot(VersionHeader(version, [version]), pages[version]), version)
         activator.advance_versions(NO_VERSION, version)
     registry.record_poll(create_version_poll(1, "serving", loaded_versions=(2,)), 3)
     activator.advance_versions(NO_VERSION, 3)
     update = activator.answer_poll(create_version_poll(1, known_version=3, loaded_versions=(3,)), [], False, 3)
-    assert (update.active_version, update.header.version, update.pages) == (2, 2, pages)
+    assert (update.active_version, update.header.version, list(update.page_deltas[0].changed.voters)) == (2, 2, [1])
+    assert apply_page_deltas(pages[3], update) == pages[2]
 
 
 def test_predictor_that_lacks_the_active_version_gets_only_its_changes_although_a_later_one_is_offered():
     registry = PredictorRegistry()
     activator = VersionActivator(registry, 1, 0)
-    pages = {
-        version: {
-            0: VoterPage({0: create_reference("shard-0/1-model"), 1: create_reference(f"shard-1/{version}-model")})
-        }
-        for version in (1, 2, 3)
-    }
+    pages = {version: create_pages(version) for version in (1, 2, 3)}
     for version in (1, 2, 3):
         registry.record_poll(create_version_poll(min(version, 2), "serving"), version)
         activator.record_commit(VersionSnapshot(VersionHeader(version, [version]), pages[version]), version)

@@ -176,7 +176,7 @@ class VersionActivator:
         """A predictor that lacks the active version gets that first, because the offer may never be loadable.
 
         One that starts gets no offer before it has applied a version. One that knows a later version may have skipped
-        or abandoned a replaced offer, so it gets all pages of that when it becomes active.
+        or abandoned a replaced offer, so it gets that again when it becomes active.
         """
         is_starting = request.applied_version == NO_VERSION and not request.unreadable_keys
         active_version, known_version = self._active.version, request.known_version
@@ -200,7 +200,8 @@ class VersionActivator:
             self._reply_state, self._replies = state, {}
         key = (version, known_version, is_skipped, is_announced, request.known_prefetch_number, bool(nodes))
         if (update := self._replies.get(key)) is None or (nodes and update.nodes is not nodes):
-            deltas = self._page_log.find_delta(known_version, version) if known_version <= version else None
+            has_base = known_version <= version or is_skipped
+            deltas = self._page_log.find_delta(known_version, version) if has_base else None
             page_versions = snapshot.header.page_versions
             changed_indexes = (index for index in snapshot.pages if page_versions[index] > known_version or is_skipped)
             pages = {index: snapshot.pages[index] for index in changed_indexes} if deltas is None else {}
