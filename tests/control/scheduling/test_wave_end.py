@@ -7,6 +7,7 @@ from expunge.control.erasure import purge
 from expunge.control.scheduling import publication
 from tests.control.scheduling.test_publication import (
     BULK_ID_COUNT,
+    Predictor,
     announce_group,
     get_version,
     start_wave,
@@ -71,6 +72,40 @@ def test_large_last_group_is_announced_and_then_committed_without_its_load(monke
     assert (set(driver.machine.activation.announcement.voters), get_version(driver)) == (set(range(2, 8)), version)
     driver.run_iteration()
     assert (driver.machine.erasures.untrained_shards, get_version(driver)) == ({}, version + 1)
+
+
+def test_few_last_models_are_announced_with_a_large_group_before_their_commit(monkeypatch):
+    monkeypatch.setattr(publication, "MIN_OVERLAPPED_GROUP_SIZE", 4)
+    driver, _, _ = start_slowly_loaded_wave(8)
+    version = get_version(driver)
+    driver.advance_time(3 * LOAD_SECONDS)
+    finish_jobs_together(driver, range(2, 7))
+    assert set(driver.machine.activation.announcement.voters) == set(range(2, 7))
+    finish_jobs_together(driver, [7])
+    assert (set(driver.machine.activation.announcement.voters), get_version(driver)) == (set(range(2, 8)), version)
+
+
+def test_shards_of_the_group_that_is_being_committed_do_not_count_as_the_rest_of_the_wave():
+    driver, predictor, _ = start_slowly_loaded_wave(8)
+    driver.advance_time(3 * LOAD_SECONDS)
+    finish_jobs_together(driver, range(2, 5))
+    finish_jobs_together(driver, range(5, 7))
+    driver.advance_time(LOAD_SECONDS + TICK_SECONDS)
+    assert predictor.load_models() == 3
+    assert (set(driver.machine.erasures.untrained_shards), predictor.load_models()) == ({5, 6, 7}, 0)
+
+
+def test_individual_erasure_discards_no_finished_job_of_a_wave():
+    driver = ControlDriver(trainer_count=8, training_seconds=1, min_voting_share=0.8)
+    predictor = Predictor(driver)
+    wave_id = driver.erase(*list(range(4)) * BULK_ID_COUNT)
+    finish_jobs_together(driver, range(3))
+    individual_id = driver.erase(1)
+    finish_jobs_together(driver, [3])
+    for _ in range(2):
+        predictor.load_models()
+    assert (driver.get_state(wave_id), driver.get_state(individual_id)) == ("retrained", "acknowledged")
+    assert driver.list_dropped_shards() == [1]
 
 
 @pytest.mark.parametrize(

@@ -111,12 +111,15 @@ class ModelPublisher:
         return Announcement(self.prefetch_number, voters, first_numbers)
 
     def advance_models(self, now: float, unix_time: float) -> None:
-        if not self._attempts.count_results():
+        if not (result_count := self._attempts.count_results()):
             return
+        self._publish_models(self._list_overtaken_attempts(), now, unix_time)
         if self._load_seconds > MAX_INDIVIDUAL_PREFETCH_SECONDS and self._is_wave_trained():
             self._publish_complete_wave(now, unix_time)
         self._publish_loaded_models(now, unix_time)
-        if self._announce_models(now) and not self._predictors.serving_count:
+        # The conditions still count the shards that were just published, and their commit would delay the announcement.
+        is_group_deferred = self._conditions.is_wave_running and self._attempts.count_results() < result_count
+        if self._announce_models(now, is_group_deferred) and not self._predictors.serving_count:
             self._publish_loaded_models(now, unix_time)
 
     def _expects_last_job(self) -> bool:
@@ -145,15 +148,13 @@ class ModelPublisher:
         finished, announced = self._attempts.finished, self._attempts.announced
         if not all(_is_summed(shard.attempt) for shard in self._conditions.wave_shards):
             return
+        attempts = [(attempt, shard) for attempt, shard in finished.items() if shard in self._conditions.wave_shards]
         if self._has_announced_group() and not self._fits_one_version(self._attempts.count_results()):
             # The version of this group needs no further sum, unlike one that ends wherever the iteration is full.
             self._publish_models(list(announced.items()), now, unix_time)
-        elif len(finished) >= MIN_OVERLAPPED_GROUP_SIZE:
-            self._announce_group([*announced, *finished], now)
+        elif attempts and len(announced) + len(attempts) >= MIN_OVERLAPPED_GROUP_SIZE:
+            self._announce_group([*announced, *dict(attempts)], now)
         else:
-            attempts = [
-                (attempt, shard) for attempt, shard in finished.items() if shard in self._conditions.wave_shards
-            ]
             self._publish_models([*announced.items(), *attempts], now, unix_time)
 
     def _fits_one_version(self, model_count: int) -> bool:
@@ -197,7 +198,7 @@ class ModelPublisher:
                 return
             self._transitions.publish_model(shard, attempt, attempt.result, now, unix_time)
 
-    def _announce_models(self, now: float) -> bool:
+    def _announce_models(self, now: float, is_group_deferred: bool) -> bool:
         """Return whether any model was announced. That of an individual erasure is announced at once, by itself."""
         finished = self._attempts.finished
         attempts = [
@@ -209,7 +210,7 @@ class ModelPublisher:
             self.prefetch_number += 1
             for attempt in attempts:
                 self._attempts.record_announcement(attempt, self.prefetch_number)
-        elif finished and self._may_change_group(now) and self._is_group_due(now):
+        elif finished and not is_group_deferred and self._may_change_group(now) and self._is_group_due(now):
             self._announce_group(attempts := list(finished), now)
         return bool(attempts)
 
@@ -265,6 +266,20 @@ class ModelPublisher:
         node_factor = min(self._conditions.node_count / INGEST_INTERVAL_NODE_COUNT, MAX_INGEST_NODE_FACTOR)
         max_seconds = MAX_INGEST_INTERVAL_SECONDS * max(self._conditions.ingest_delay_factor, node_factor)
         return min(INGEST_INTERVAL_TO_LOAD_TIME_RATIO * self._load_seconds, max_seconds)
+
+    def _list_overtaken_attempts(self) -> list[tuple[Attempt, Shard]]:
+        """Return the finished jobs of a wave that lack a later individual erasure.
+
+        Its fence would discard them, and the wave would wait for one more job. With thousands of unpublished models,
+        that happens more often than a job ends.
+        """
+        return [
+            (attempt, shard)
+            for attempt, shard in self._list_individual_attempts()
+            if attempt.result
+            and shard.is_in_wave
+            and shard.last_wave_sequence <= attempt.job.snapshot.erasure_sequence < shard.last_individual_sequence
+        ]
 
     def _list_individual_attempts(self) -> list[tuple[Attempt, Shard]]:
         return [(shard.attempt, shard) for shard in self._erasures.individual_shards if shard.attempt]
