@@ -369,7 +369,7 @@ def trace_predictor():
                 ("known", loader.get_known_version()),
                 ("active", lease.active_version),
                 ("applied", lease.applied_version),
-                ("known_prefetch", loader.known_prefetch_number),
+                ("known_prefetch", loader.announcement.number),
                 ("loaded_prefetch", loader.get_loaded_prefetch_number()),
             ):
                 if values.get(name) != value:

@@ -41,7 +41,7 @@ MAX_PREFETCH_SECONDS = 1
 MAX_INDIVIDUAL_PREFETCH_SECONDS = 0.1
 # A model is committed with the results of all its erasures. Once an iteration has changed this many keys, the other
 # models wait for the next one, so that a large backlog does not delay the heartbeat.
-MAX_ITERATION_CHANGES = 20_000
+MAX_ITERATION_CHANGES = 30_000
 # A predictor keeps its last prefetch number across leaders, so a term must start above the numbers of earlier ones. A
 # term is a commit number, and nearly every announcement is followed by a commit of its own, so this factor is ample. If
 # it were exceeded, predictors would only load some models late.
