@@ -21,7 +21,7 @@ from expunge.errors import (
     UnavailableError,
     UnreadableModelsError,
 )
-from expunge.formats import Voter, is_model_key
+from expunge.formats import ModelReference, ObjectReference, Voter, is_model_key
 from expunge.models.base import pack_texts
 from expunge.models.checksums import compute_voter_checksum
 from expunge.models.ensemble import create_ensemble
@@ -33,6 +33,7 @@ from expunge.services.reducer import model_relay, server, sum_service
 from expunge.services.reducer.partial_sums import PartialSums
 from expunge.services.reducer.server import Reducer
 from expunge.services.sums import reducer_client
+from expunge.services.sums.prefetch import ModelPrefetcher
 from expunge.services.sums.protocol import GetModelPiece, GetSum, SumModels, VoterDelta
 from expunge.services.sums.stripes import StripeLayout, add_voter_checksums, encode_stripe
 from expunge.storage.objects.client import ObjectClient
@@ -167,6 +168,37 @@ async def test_sums_are_exact_while_voters_change_and_nodes_restart(shards):
         await shards.check_sums()
         await shards.cluster.start_nodes(stopped_index)
         await shards.start_reducer(stopped_index)
+
+
+async def test_sum_reads_no_model_that_its_trainer_has_reported_to_any_reducer(shards, monkeypatch):
+    disable_timeouts(monkeypatch)
+    read_keys = []
+
+    async def record_read(node_name, key):
+        read_keys.append(key)
+
+    intercept_reads(monkeypatch, record_read)
+    prefetcher = ModelPrefetcher(shards.cluster.pool, shards.cluster.nodes[0])
+    for voter in shards.voters.values():
+        prefetcher.start_prefetch(ModelReference(voter.reference, b"", 0, 0, 1, voter.checksum))
+    await wait_until_async(lambda: len(read_keys) == SHARD_COUNT)
+    await shards.check_sums()
+    assert sorted(read_keys) == sorted(voter.reference.key for voter in shards.voters.values())
+
+
+async def test_prefetch_evicts_no_model():
+    voters, read_references = [Voter(ObjectReference(f"shard-{index}/1-model", 10, b"")) for index in range(3)], []
+
+    async def read_model(reference):
+        read_references.append(reference)
+        return b"model"
+
+    reader = model_reads.ModelReader(read_model, max_bytes=20)
+    await reader.get_model(voters[0])
+    for voter in voters[1:]:
+        reader.start_prefetch(voter)
+    await wait_until_async(lambda: reader.find_models(voters[1:]))
+    assert list(reader.find_models(voters)) == voters[:2] and len(read_references) == 2
 
 
 @pytest.mark.parametrize("frozen_indexes", [[0], [5], [1, 4]], ids=str)

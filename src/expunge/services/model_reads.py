@@ -17,6 +17,7 @@ from expunge.transport.quorum import discard_peer_error
 Model = TypeVar("Model")
 
 MAX_CONCURRENT_READ_COUNT = 8
+MAX_PREFETCH_COUNT = 64
 
 
 class ModelReader(Generic[Model]):
@@ -29,12 +30,16 @@ class ModelReader(Generic[Model]):
         """The cached models stay within `max_bytes`, except for a single larger one."""
         self._read_model = read_model
         self._read_slots = asyncio.Semaphore(MAX_CONCURRENT_READ_COUNT)
+        self._max_bytes = max_bytes
+        self._prefetches: dict[Voter, asyncio.Task[Model]] = {}
         # Each model is stored with its size.
         self._models: ResultCache[Voter, tuple[Model, int]] = ResultCache(
             sys.maxsize, sys.maxsize, ByteLimit(max_bytes, itemgetter(1))
         )
 
     def close(self) -> None:
+        for prefetch in self._prefetches.values():
+            prefetch.cancel()
         self._models.close()
 
     def drop_idle_models(self, idle_seconds: float, kept_voters: Container[Voter] = ()) -> None:
@@ -45,6 +50,15 @@ class ModelReader(Generic[Model]):
     def find_models(self, voters: Collection[Voter]) -> dict[Voter, Model]:
         """Return those of the models of `voters` that are cached."""
         return {voter: result[0] for voter in voters if (result := self._models.results.get(voter))}
+
+    def start_prefetch(self, voter: Voter) -> None:
+        """Read the model of `voter`, unless many reads are waiting, or it could evict one that a sum needs."""
+        prefetches = self._prefetches
+        byte_count = self._models.byte_count + sum(item.reference.size for item in (*prefetches, voter))
+        if voter not in prefetches and len(prefetches) < MAX_PREFETCH_COUNT and byte_count <= self._max_bytes:
+            prefetch = prefetches[voter] = asyncio.create_task(self.get_model(voter))
+            prefetch.add_done_callback(lambda _: prefetches.pop(voter))
+            prefetch.add_done_callback(discard_peer_error)
 
     async def get_model(self, voter: Voter) -> Model:
         """Raises ObjectUnavailableError. A cancellation does not end the read, because a retry needs it too."""

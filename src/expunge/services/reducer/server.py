@@ -12,6 +12,7 @@ from typing import Any
 
 from expunge.catalog import MAX_ENSEMBLE_COUNT, EnsembleDefinition, create_default_catalog, get_ensemble_id
 from expunge.config import NodeConfig, ProcessSettings
+from expunge.control.replicas import get_placement_group
 from expunge.errors import ExpungeError, ForbiddenError, InvalidInputError, UnavailableError
 from expunge.formats import ClusterIdentity, Voter, is_model_key, parse_object_key, parse_shard_group
 from expunge.models.ensemble import create_fusion
@@ -27,11 +28,13 @@ from expunge.services.reducer.known_voters import KnownVoters
 from expunge.services.reducer.model_relay import ModelRelay
 from expunge.services.reducer.sum_service import SumService
 from expunge.services.store.concurrency import repeat_forever, run_until_stopped
+from expunge.services.sums.prefetch import PREFETCH_TIMEOUT_SECONDS
 from expunge.services.sums.protocol import (
     EncodedStripe,
     GetClusterLayout,
     GetModelPiece,
     GetSum,
+    PrefetchModel,
     ReduceStripe,
     SumModels,
     SumPart,
@@ -78,6 +81,7 @@ class Reducer:
             **predictor_handlers,
             ReduceStripe: self._reduce_stripe,
             SumModels: self._sum_models,
+            PrefetchModel: self._prefetch_model,
             ReadCachedAncestors: self._entries.read_ancestors,
         }
         self._server = create_internal_server(settings, handlers)
@@ -132,6 +136,15 @@ class Reducer:
     async def _get_model_piece(self, request: GetModelPiece) -> memoryview:
         _check_model_keys([request.voter])
         return await self._relay.get_piece(request)
+
+    async def _prefetch_model(self, request: PrefetchModel) -> None:
+        _check_model_keys([voter := request.voter])
+        owner = self._reducers.nodes[self._reducers.layout.select_owners(get_placement_group(voter.reference.key))[0]]
+        if owner.name == self._settings.node.name:
+            self._models.start_prefetch(voter)
+        elif not request.is_forwarded and not self._pool.peers.is_avoided(owner, "reducer"):
+            request = PrefetchModel(voter, is_forwarded=True)
+            await self._pool.call(owner.host, owner.get_port("reducer"), request, PREFETCH_TIMEOUT_SECONDS)
 
     async def _get_sum(self, request: GetSum) -> SumPart:
         _check_model_keys(request.voters.added)

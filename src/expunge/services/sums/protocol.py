@@ -92,6 +92,14 @@ class GetModelPiece(BulkRead[memoryview], frozen=True):
     is_source: bool = False
 
 
+class PrefetchModel(Request[None], frozen=True):
+    """Make the first owner of a model that is not yet announced read it. The reply does not wait for the read."""
+
+    voter: Voter
+    # If true, the reducer calls no other, even if it knows other members than the caller.
+    is_forwarded: bool = False
+
+
 class SumModels(BulkRead[EncodedStripe], frozen=True):
     """Return a stripe of a partial sum, which the reducer computes from the models without calling other reducers."""
 

@@ -37,6 +37,7 @@ from expunge.services.identity import create_identity
 from expunge.services.leader_client import LeaderCaller
 from expunge.services.object_access import BlockingObjectAccess, LocalObjectAccess
 from expunge.services.plug_ins.process import PlugInError
+from expunge.services.sums.prefetch import ModelPrefetcher
 from expunge.services.tombstone_follower import TombstoneFollower
 from expunge.services.trainer.audit_ledger import AuditLedger
 from expunge.services.trainer.compute_lock import ComputeLock
@@ -90,6 +91,7 @@ class Trainer:
         follower: TombstoneFollower,
         audit_ledger: AuditLedger,
         local_objects: LocalObjects | None = None,
+        prefetcher: ModelPrefetcher | None = None,
     ) -> None:
         self._settings = settings
         self._leader = leader
@@ -97,6 +99,7 @@ class Trainer:
         self._follower = follower
         self._audit_ledger = audit_ledger
         self._local_objects = local_objects
+        self._prefetcher = prefetcher
         self._id = f"{settings.node.name}/{settings.process_index}/{secrets.token_hex(8)}"
         self._default_ensemble = create_default_catalog(settings.config.get_specification()).get_ensemble(None)
         self._identity = create_identity(settings)
@@ -202,6 +205,8 @@ class Trainer:
                 report = await self._run_job(job)
                 if job.kind == "train" and isinstance(report, FinishShardJob):
                     self._offers[job.attempt_id] = OfferedJob(job, report)
+                    if self._prefetcher and report.model and job.ensemble.is_ready:
+                        self._prefetcher.start_prefetch(report.model)
         except Exception as error:
             message = _describe_error(error, job)
             stack = "".join(traceback.format_tb(error.__traceback__))
@@ -366,7 +371,9 @@ async def run_trainer(settings: ProcessSettings, stop: asyncio.Event) -> None:
             task.cancel()
         await asyncio.gather(*finished)
         local_objects = LocalObjects(pool, settings.node, settings.node_directory)
-        await Trainer(settings, leader, object_store, follower, audit_ledger, local_objects).run_until_stopped(stop)
+        prefetcher = ModelPrefetcher(pool, settings.node)
+        trainer = Trainer(settings, leader, object_store, follower, audit_ledger, local_objects, prefetcher)
+        await trainer.run_until_stopped(stop)
     finally:
         await object_store.close()
         await pool.close()
