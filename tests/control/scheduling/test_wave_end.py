@@ -64,13 +64,18 @@ def test_last_models_that_exceed_one_iteration_are_committed_in_whole_groups(mon
     assert not driver.machine.erasures.untrained_shards
 
 
-def test_large_last_group_is_announced_and_then_committed_without_its_load(monkeypatch):
+@pytest.mark.parametrize("is_sent", [True, False])
+def test_large_last_group_is_announced_and_then_committed_without_its_load(monkeypatch, is_sent):
     monkeypatch.setattr(publication, "MIN_OVERLAPPED_GROUP_SIZE", 4)
-    driver, _, _ = start_slowly_loaded_wave(8)
+    driver, predictor, _ = start_slowly_loaded_wave(8)
     version = get_version(driver)
     finish_jobs_together(driver, range(2, 8))
     assert (set(driver.machine.activation.announcement.voters), get_version(driver)) == (set(range(2, 8)), version)
+    if is_sent:
+        predictor.receive_update()
     driver.run_iteration()
+    assert get_version(driver) == version
+    driver.advance_time(publication.ANNOUNCEMENT_SEND_SECONDS if is_sent else publication.MIN_OFFER_SECONDS)
     assert (driver.machine.erasures.untrained_shards, get_version(driver)) == ({}, version + 1)
 
 

@@ -15,7 +15,7 @@ from expunge.control.scheduling.job_classes import ClusterConditions
 from expunge.control.shards import ShardTransitions
 from expunge.control.state.entities import Attempt, Shard
 from expunge.control.state.write_batch import WriteBatch
-from expunge.control.versions.activation import Announcement
+from expunge.control.versions.activation import MIN_OFFER_SECONDS, Announcement
 from expunge.control.versions.predictors import PredictorRegistry
 from expunge.formats import Voter
 
@@ -33,8 +33,10 @@ INGEST_INTERVAL_NODE_COUNT = 24
 MAX_INGEST_NODE_FACTOR = 2.5
 # A wave that should end within one load time gets no further group before its last, for this many load times at most.
 MAX_HELD_LOAD_COUNT = 3
-# From this size, a wave's last group is announced one iteration before its commit, so that its sum overlaps that.
+# From this size, a wave's last group is announced before its commit, so that its sum overlaps that.
 MIN_OVERLAPPED_GROUP_SIZE = 128
+# That commit blocks the event loop, so it follows the replies with the announcement by this time.
+ANNOUNCEMENT_SEND_SECONDS = 0.02
 # A group is committed after this time if half of the predictors have loaded it, so that it can become active at once.
 # The model of an individual erasure does not wait for any.
 MAX_PREFETCH_SECONDS = 1
@@ -154,8 +156,15 @@ class ModelPublisher:
             self._publish_models(list(announced.items()), now, unix_time)
         elif attempts and len(announced) + len(attempts) >= MIN_OVERLAPPED_GROUP_SIZE:
             self._announce_group([*announced, *dict(attempts)], now)
-        else:
+        elif len(announced) < MIN_OVERLAPPED_GROUP_SIZE or self._is_group_sent(now):
             self._publish_models([*announced.items(), *attempts], now, unix_time)
+
+    def _is_group_sent(self, now: float) -> bool:
+        """An announcement is sent only once the offer of an earlier version has ended."""
+        predictors = self._predictors
+        is_sent = predictors.sent_prefetch_number >= self._group_number
+        is_written = is_sent and now >= predictors.prefetch_send_time + ANNOUNCEMENT_SEND_SECONDS
+        return is_written or now >= self._announcement_time + MIN_OFFER_SECONDS
 
     def _fits_one_version(self, model_count: int) -> bool:
         """A model changes its shard, and adds a result to each erasure. One shard of the wave is taken as typical."""

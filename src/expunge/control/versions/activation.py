@@ -196,6 +196,8 @@ class VersionActivator:
         if not has_changes and not is_expired:
             return None
         self._predictors.record_reply(request, now)
+        if is_announced:
+            self._predictors.record_sent_announcement(prefetch_number, now)
         if (state := self.get_reply_state()) != self._reply_state:
             self._reply_state, self._replies = state, {}
         key = (version, known_version, is_skipped, is_announced, request.known_prefetch_number, bool(nodes))

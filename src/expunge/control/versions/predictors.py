@@ -63,6 +63,8 @@ class PredictorRegistry:
         self._prefetch_counts: dict[int, int] = {}
         self._worker_url_counts: dict[str, int] = {}
         self.serving_count = 0
+        # The highest announcement that a reply has had, and the time of the first such reply.
+        self.sent_prefetch_number, self.prefetch_send_time = 0, -math.inf
 
     def record_poll(self, request: PollVersion, now: float) -> None:
         predictor_id = request.predictor_id
@@ -101,6 +103,10 @@ class PredictorRegistry:
         """The leader no longer holds `request`."""
         if (predictor := self._predictors.get(request.predictor_id)) and predictor.poll is request:
             self._reply_times.setdefault(request.predictor_id, now)
+
+    def record_sent_announcement(self, prefetch_number: int, now: float) -> None:
+        if prefetch_number > self.sent_prefetch_number:
+            self.sent_prefetch_number, self.prefetch_send_time = prefetch_number, now
 
     def release_predictor(self, predictor_id: str) -> None:
         if predictor := self._predictors.pop(predictor_id, None):
