@@ -137,7 +137,8 @@ class EnsembleLoader:
         self._running_loads: dict[_PendingVersion, asyncio.Task[None]] = {}
         # The number and the voters of the newest announcement whose load has not started.
         self._announcement: tuple[int, ShardVoters] | None = None
-        self._announced_changes: Mapping[int, Voter | None] = {}
+        # By shard index, the elements of the last announcement's voters. None is a shard without a vote.
+        self._announced_items: dict[int, tuple[int, Voter] | None] = {}
         self._is_prefetching = False
         self._individual_prefetch: asyncio.Task[None] | None = None
         # None until the model is loaded, and after `close`.
@@ -160,7 +161,7 @@ class EnsembleLoader:
 
     def add_version(self, version: CommittedVersion, definition: EnsembleDefinition) -> None:
         changes = self._select_shards(version.find_changes(self._latest))
-        pending = _PendingVersion(version, definition, self._apply_changes(changes))
+        pending = _PendingVersion(version, definition, self._apply_changes(self._create_items(changes)))
         self._pending_versions.setdefault(version.version, pending)
         if version.version > self._latest.version:
             self._latest, self._latest_voters, self._definition = version, pending.voters, definition
@@ -168,13 +169,14 @@ class EnsembleLoader:
 
     def prefetch_models(self, update: VersionUpdate) -> None:
         tasks, changes = self._resources.tasks, self._select_shards(update.announced_voters)
-        new_changes = dict(changes.items() - self._announced_changes.items())
+        items, old_items = self._create_items(changes), self._announced_items
+        new_changes = {index: item for index, item in items.items() if old_items.get(index, ()) is not item}
         has_earlier_changes = self._is_prefetching or len(new_changes) < len(changes)
         is_idle = self._individual_prefetch is None or self._individual_prefetch.done()
         if has_earlier_changes and is_idle and 0 < len(new_changes) <= MAX_INDIVIDUAL_CHANGE_COUNT:
             # The fence or the model of an individual erasure may be committed before the earlier group.
             self._individual_prefetch = tasks.create_task(self._prefetch_ensemble(self._apply_changes(new_changes)))
-        self._announced_changes, self._announcement = changes, (update.prefetch_number, self._apply_changes(changes))
+        self._announced_items, self._announcement = items, (update.prefetch_number, self._apply_changes(items))
         if not self._is_prefetching:
             self._is_prefetching = True
             tasks.create_task(self._load_announcements())
@@ -189,10 +191,18 @@ class EnsembleLoader:
         indexes = self._definition.shard_indexes
         return {get_local_index(index): voter for index, voter in changes.items() if index in indexes}
 
-    def _apply_changes(self, changes: Mapping[int, Voter | None]) -> ShardVoters:
+    def _create_items(self, changes: Mapping[int, Voter | None]) -> dict[int, tuple[int, Voter] | None]:
+        """Reuse the announced tuples, so that the repetitions of a group allocate none, and compare by identity."""
+        items = self._announced_items
+        return {
+            index: item if (item := items.get(index)) and item[1] == voter else voter and (index, voter)
+            for index, voter in changes.items()
+        }
+
+    def _apply_changes(self, changes: Mapping[int, tuple[int, Voter] | None]) -> ShardVoters:
         """Return the voters of the latest version after `changes`."""
         kept_voters = [item for item in self._latest_voters if item[0] not in changes]
-        return frozenset([*kept_voters, *((index, voter) for index, voter in changes.items() if voter)])
+        return frozenset([*kept_voters, *filter(None, changes.values())])
 
     async def _prepare_model(self) -> None:
         """A model that this machine cannot load must not stop the other ensembles."""
