@@ -195,7 +195,7 @@ class EnsembleLoader:
         """Reuse the announced tuples, so that the repetitions of a group allocate none, and compare by identity."""
         items = self._announced_items
         return {
-            index: item if (item := items.get(index)) and item[1] == voter else voter and (index, voter)
+            index: item if (item := items.get(index)) and item[1] == voter else (index, voter) if voter else None
             for index, voter in changes.items()
         }
 

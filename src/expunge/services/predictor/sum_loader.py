@@ -25,7 +25,13 @@ from expunge.services.sums.model_pieces import count_pieces, get_piece_range
 from expunge.services.sums.protocol import GetModelPiece, GetSum, SumPart, UnknownVotersError, VoterDelta, VoterSet
 from expunge.services.sums.reducer_client import CallLevel, ReducerClient
 from expunge.services.sums.result_cache import ResultCache
-from expunge.services.sums.stripes import StripeLayout, add_voter_checksums, run_arithmetic, verify_checksums
+from expunge.services.sums.stripes import (
+    CODEC_COST_RATIO,
+    StripeLayout,
+    add_voter_checksums,
+    run_arithmetic,
+    verify_checksums,
+)
 from expunge.storage.objects.interface import compute_digest
 
 logger = logging.getLogger(__name__)
@@ -194,7 +200,9 @@ class SumLoader:
             for index in range(layout.part_count):
                 stripes = (await self._fetch_part(node, voters, index)).stripes
                 checksums.append(
-                    await run_arithmetic(layout.sum_bytes, layout.decode_part, stripes, index, expected, sums)
+                    await run_arithmetic(
+                        CODEC_COST_RATIO * layout.sum_bytes, layout.decode_part, stripes, index, expected, sums
+                    )
                 )
             verify_checksums(checksums, expected)
             return sums

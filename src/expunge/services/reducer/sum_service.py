@@ -32,7 +32,14 @@ from expunge.services.sums.protocol import (
 )
 from expunge.services.sums.reducer_client import MAX_STRIPE_COUNT, CallLevel, ReducerClient
 from expunge.services.sums.result_cache import ByteLimit, ResultCache
-from expunge.services.sums.stripes import Stripe, StripeLayout, add_stripes, encode_stripe, run_arithmetic
+from expunge.services.sums.stripes import (
+    CODEC_COST_RATIO,
+    Stripe,
+    StripeLayout,
+    add_stripes,
+    encode_stripe,
+    run_arithmetic,
+)
 
 # The served version, the next one, an announced group, and a fence.
 CACHED_VERSION_COUNT = 4
@@ -269,10 +276,10 @@ class SumService:
         return await self._encode_stripe(await run_arithmetic(byte_count, add_stripes, stripes))
 
     async def _encode_stripe(self, stripe: Stripe) -> EncodedStripe:
-        byte_count = self._layout.sum_bytes // len(stripe.checksums)
+        byte_count = CODEC_COST_RATIO * self._layout.sum_bytes // len(stripe.checksums)
         # Within one machine, compressing takes longer than the copies that it saves.
         return await run_arithmetic(byte_count, encode_stripe, stripe, self._reducers.has_several_hosts)
 
     async def _decode_stripe(self, encoded: EncodedStripe, named: NamedVoters, index: int, count: int) -> Stripe:
-        byte_count = self._layout.sum_bytes // count
+        byte_count = CODEC_COST_RATIO * self._layout.sum_bytes // count
         return await run_arithmetic(byte_count, self._layout.decode_stripe, encoded, index, count, named.checksum)

@@ -20,8 +20,10 @@ from expunge.services.sums.protocol import EncodedStripe, VoterSet
 
 Result = TypeVar("Result")
 
-# Arithmetic on up to this many bytes takes less time than the transfer to a thread and back.
-MAX_INLINE_BYTES = 1536 * 1024
+# Arithmetic on up to this many bytes takes less time than the transfer to a thread and back, on a busy machine.
+MAX_INLINE_BYTES = 4608 * 1024
+# The encoding or decoding of a stripe takes this many times as long as arithmetic on its bytes.
+CODEC_COST_RATIO = 3
 # A larger sum travels in several parts, one after another, which bounds the size of every message and cache entry.
 MAX_PART_BYTES = 24 * 1024**2
 _CODEC = pa.Codec("zstd", compression_level=1)
