@@ -28,6 +28,9 @@ only while the node's grantor survives. A verdict at rest is still not stored. I
 
 Assuming incarnation 1 without the ledger would need no file, but would tell a moved or copied cluster that it was replaced while its ledgers start.
 
+The timeout changed the simulation's schedules, and its first 100 seeds no longer showed the planted bug `short pause ignored`. Of 400 seeds, 20 show it without the timeout and 17 with it, but only one of them had been below 100.
+The search for the planted bugs and the test of the real code now both run 300 seeds.
+
 ## Tests
 
 - `tests/identity/test_starts.py::test_replacement_is_remembered_without_the_archive`

@@ -12,6 +12,8 @@ from tests.simulation.checker import ViolationError
 from tests.simulation.replacements import PausedCluster, ReplacementRun
 
 SEED_COUNT = 100
+# About 5% of the seeds show the rarest planted bug of a pause, and which ones depends on every await of the check.
+PAUSE_SEED_COUNT = 300
 
 
 async def do_nothing(*arguments):
@@ -53,7 +55,7 @@ def test_planted_bug_is_found(monkeypatch, owner, name, value, expected_violatio
 
 
 def test_paused_original_serves_no_erased_user(monkeypatch):
-    for seed in range(SEED_COUNT):
+    for seed in range(PAUSE_SEED_COUNT):
         print(f"{seed=}")
         run_seed(seed, monkeypatch, PausedCluster)
 
@@ -79,5 +81,5 @@ PLANTED_PAUSE_BUGS = {
 def test_planted_bug_of_a_pause_is_found(monkeypatch, bug):
     monkeypatch.setattr(*bug)
     with pytest.raises(ViolationError, match="stale prediction"):
-        for seed in range(SEED_COUNT):
+        for seed in range(PAUSE_SEED_COUNT):
             run_seed(seed, monkeypatch, PausedCluster)
