@@ -113,16 +113,28 @@ class LoadGenerator:
     def __enter__(self) -> Self:
         # Records go to memory, because a write to a disk that the cluster saturates would stall the generator.
         self._output = os.fdopen(create_memory_descriptor("records"), "rb")
-        self._process = subprocess.Popen(
-            list(map(str, self._arguments)), stdin=subprocess.PIPE, stdout=self._output, env=self._environment
-        )
+        read_descriptor, write_descriptor = os.pipe()
+        self._start_pipe = os.fdopen(read_descriptor, "rb", buffering=0)
+        with os.fdopen(write_descriptor, "wb"):
+            self._process = subprocess.Popen(
+                list(map(str, self._arguments)),
+                stdin=subprocess.PIPE,
+                stdout=self._output,
+                pass_fds=[write_descriptor],
+                env=self._environment | {"START_DESCRIPTOR": str(write_descriptor)},
+            )
         return self
 
     def __exit__(self, *exception: object) -> None:
         with self._process:
             self._process.kill()
         self._output.close()
+        self._start_pipe.close()
         self._directory.cleanup()
+
+    def wait_until_connected(self) -> None:
+        """Return once the TLS handshakes have ended and the schedule is fixed, or the generator has exited."""
+        self._start_pipe.read()
 
     def get_pid(self) -> int:
         return self._process.pid

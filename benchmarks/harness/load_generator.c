@@ -31,7 +31,7 @@
 
 enum { REPLY_BYTES = 64 * 1024, HEAD_BYTES = 1024, MAX_EVENTS = 256 };
 enum { MIN_SLEEP_NS = 50000, SCAN_INTERVAL_NS = 5000000, BACKOFF_NS = 50000000, CONNECT_NS = 200000000 };
-enum { ACCEPT_NS = 250000, HANDSHAKE_NS = 6000000, TLS_RECORD_BYTES = 16 * 1024 };
+enum { ACCEPT_NS = 250000, MAX_HANDSHAKE_SECONDS = 30, TLS_RECORD_BYTES = 16 * 1024 };
 enum { OUTPUT_BUFFER_SECONDS = 10, MIN_OUTPUT_RECORDS = 1024, OUTPUT_INTERVAL_US = 10000 };
 // As in expunge.client: MAX_CONCURRENT_ATTEMPTS and SUSPICION_SECONDS.
 enum { MAX_CONCURRENT_ATTEMPTS = 3, SUSPICION_NS = 1000000000 };
@@ -90,8 +90,8 @@ static double rate, zipf_exponent;
 static int thread_count, target_count;
 static bool is_sequential, has_version_token, has_failover;
 static int64_t timeout_ns, hedge_ns;
-static _Atomic int64_t stop_at, highest_version;
-static _Atomic int running_count;
+static _Atomic int64_t started_at, stop_at, highest_version;
+static _Atomic int connected_count, running_count;
 
 static void require(bool condition, const char *operation) {
     if (!condition) {
@@ -369,8 +369,40 @@ static void send_due_requests(Worker *worker, int64_t now) {
     }
 }
 
+static void handle_events(Worker *worker, int timeout_ms) {
+    struct epoll_event events[MAX_EVENTS];
+    int event_count = epoll_wait(worker->epoll, events, MAX_EVENTS, timeout_ms);
+    for (int index = 0; index < event_count; index++) {
+        Connection *connection = events[index].data.ptr;
+        if (!connection) continue;
+        bool is_in_handshake = connection->tls && !SSL_is_init_finished(connection->tls);
+        if (connection->descriptor >= 0 && (is_in_handshake || events[index].events & ~EPOLLOUT)) read_reply(worker, connection);
+        if (connection->is_busy) write_request(worker, connection);
+    }
+}
+
+// Reopen the connections that have failed, and return whether all have finished their TLS handshakes.
+static bool advance_handshakes(Worker *worker) {
+    bool is_finished = true;
+    for (int index = 0; tls_context && index < worker->connection_count; index++) {
+        Connection *connection = &worker->connections[index];
+        if (connection->descriptor < 0) open_connection(worker, connection);
+        is_finished &= SSL_is_init_finished(connection->tls);
+    }
+    return is_finished;
+}
+
+static void wait_for_start(Worker *worker) {
+    for (bool is_connected = false; !started_at; usleep(SCAN_INTERVAL_NS / 1000)) {
+        handle_events(worker, 0);
+        if (!is_connected && (is_connected = advance_handshakes(worker))) connected_count++;
+    }
+    worker->next_scheduled_at = started_at;
+}
+
 static void *run_worker(void *argument) {
     Worker *worker = argument;
+    wait_for_start(worker);
     int timer = timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK);
     require(epoll_ctl(worker->epoll, EPOLL_CTL_ADD, timer, &(struct epoll_event){EPOLLIN, {NULL}}) == 0, "timerfd");
     int64_t wake_at = 0, scan_at = 0;
@@ -390,15 +422,7 @@ static void *run_worker(void *argument) {
             struct itimerspec value = {.it_value = {wake_at / 1000000000, wake_at % 1000000000}};
             timerfd_settime(timer, TFD_TIMER_ABSTIME, &value, NULL);
         }
-        struct epoll_event events[MAX_EVENTS];
-        int event_count = epoll_wait(worker->epoll, events, MAX_EVENTS, -1);
-        for (int index = 0; index < event_count; index++) {
-            Connection *connection = events[index].data.ptr;
-            if (!connection) continue;
-            bool is_in_handshake = connection->tls && !SSL_is_init_finished(connection->tls);
-            if (connection->descriptor >= 0 && (is_in_handshake || events[index].events & ~EPOLLOUT)) read_reply(worker, connection);
-            if (connection->is_busy) write_request(worker, connection);
-        }
+        handle_events(worker, -1);
     }
     running_count--;
     return NULL;
@@ -462,7 +486,7 @@ static void *stop_on_end_of_input(void *unused) {
 int main(int argument_count, char **arguments) {
     request_head = getenv("REQUEST_HEAD");  // It holds the bearer token, which must not appear in the process list.
     if (argument_count < 14 || argument_count % 2 || !request_head || strlen(request_head) > HEAD_BYTES - 128) {
-        fputs("usage: REQUEST_HEAD=... [CA_FILE=...] load_generator BODY_FILE RATE MAX_SECONDS THREADS CONNECTIONS SEED ZIPF_EXPONENT\n"
+        fputs("usage: REQUEST_HEAD=... [CA_FILE=...] [START_DESCRIPTOR=...] load_generator BODY_FILE RATE MAX_SECONDS THREADS CONNECTIONS SEED ZIPF_EXPONENT\n"
               "       IS_SEQUENTIAL HAS_VERSION_TOKEN TIMEOUT_SECONDS HEDGE_SECONDS HOST PORT [HOST PORT]...\n", stderr);
         return 2;
     }
@@ -495,16 +519,18 @@ int main(int argument_count, char **arguments) {
     for (int index = 0; index < thread_count; index++)
         initialize_worker(&workers[index], index, atol(arguments[6]), connections_per_target, arguments + 12);
 
-    // The load starts once each server has had the time to accept its connections, and each thread for its handshakes.
-    int64_t started_at = read_clock() + CONNECT_NS + (int64_t)ACCEPT_NS * connections_per_target * thread_count;
-    if (tls_context) started_at += (int64_t)HANDSHAKE_NS * workers[0].connection_count;
-    stop_at = started_at + atof(arguments[3]) * 1e9;
+    for (int index = 0; index < thread_count; index++)
+        require(pthread_create(&workers[index].thread, NULL, run_worker, &workers[index]) == 0, "pthread_create");
+
+    // The load starts after the handshakes, and once each server has had the time to accept its connections.
+    int64_t handshake_deadline = read_clock() + MAX_HANDSHAKE_SECONDS * 1000000000LL;
+    while (connected_count < thread_count && read_clock() < handshake_deadline) usleep(OUTPUT_INTERVAL_US);
+    int64_t start_time = read_clock() + CONNECT_NS + (int64_t)ACCEPT_NS * connections_per_target * thread_count;
+    stop_at = start_time + atof(arguments[3]) * 1e9;
+    started_at = start_time;
+    if (getenv("START_DESCRIPTOR")) close(atoi(getenv("START_DESCRIPTOR")));
     pthread_t input_thread;
     require(pthread_create(&input_thread, NULL, stop_on_end_of_input, NULL) == 0, "pthread_create");
-    for (int index = 0; index < thread_count; index++) {
-        workers[index].next_scheduled_at = started_at;
-        require(pthread_create(&workers[index].thread, NULL, run_worker, &workers[index]) == 0, "pthread_create");
-    }
     for (bool is_running = true; is_running;) {
         usleep(OUTPUT_INTERVAL_US);
         is_running = running_count > 0;

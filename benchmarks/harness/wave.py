@@ -144,6 +144,7 @@ class WaveRun:
             sample_driver(load.get_pid()) as history.driver_samples,
             run_autoscalers(profile, self._gateway.endpoints) as worker_machines,
         ):
+            await asyncio.to_thread(load.wait_until_connected)
             async with asyncio.timeout(profile.timeout_seconds), asyncio.TaskGroup() as sampling:
                 # Sampling outlasts the requests, because their last records reach the vote after them.
                 sampling.create_task(repeat_at_rate(self._sample_status, 1 / STATUS_INTERVAL_SECONDS, stop_sampling))

@@ -59,7 +59,7 @@ connections, 4,560/s with 128 and 11,318/s with 512. So each system is run at se
 The full profile measured a configuration that production does not use: plain HTTP, unlimited disks and `logistic`. `production` has the defaults.
 
 - **TLS in the generator** is OpenSSL on the same non-blocking sockets, with the certificate verified. A terminating proxy in front of
-  the generator would have hidden which predictor was slow. The load starts only after 2 ms for each of a thread's handshakes.
+  the generator would have hidden which predictor was slow. The load starts only after the handshakes.
 - **Disk writes and bytes sent** come from each gateway's `/metrics`, for the one device under the data directory and the one interface
   with the node's address. A sum over all devices counts a loop device or a tunnel twice. Each scrape costs the leader a status, so the
   harness scrapes only at the ends of a period, and not periodically.
@@ -85,6 +85,9 @@ Most late predictions came from a stalled driver. I found three ways in which a 
 
 The connections stay at 2,304 a driver, which at 10,400 requests a second covers a mean latency of 0.22 s. A connection for every request of a whole second would be 5,200 on each predictor, which is another workload. Each record now says whether it lacked
 a connection, and `slow_periods` gives the steal time, the run-queue time and the retransmissions of the driver around its requests above 0.5 s.
+
+In the next `large` run, 21 of 22 drivers had no prediction above 0.5 s. The other had 8,746 above 1 s, all in the first 1.1 s of its first load, with 3.5 s of steal time, 4.1 CPU-seconds in 2.3 s and no idle connection. The load began after a
+fixed 6 ms for each of a thread's handshakes, so I suppose that they had not ended; the run did not record that. The schedule now starts when all have ended, or after 30 s, and the wave waits until every driver's has. Every scheduled request is still checked.
 
 **The gateway client** waited 15 s for a silent gateway. The SDK duplicates every call after 0.2 s, a long poll too. Copying that would send each request of 50,000 ids up to three times in a run without a fault, and make it incomparable with all earlier ones.
 So the client hedges after the same 0.2 s, but only if the gateway then fails a liveness probe within 0.5 s. Ingests and audits are not hedged, as in the SDK. **What the SDK's duplicates cost a wave is not measured.**

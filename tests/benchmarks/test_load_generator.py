@@ -4,10 +4,13 @@ import asyncio
 import os
 import signal
 import socket
+import ssl
 import sys
+import time
 from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import AsyncExitStack, asynccontextmanager
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -16,6 +19,7 @@ from aiohttp.test_utils import RawTestServer
 
 from benchmarks.harness.driver_stalls import describe_slow_periods, sample_driver
 from benchmarks.harness.load import LoadGenerator, LoadOptions, create_predict_bodies
+from expunge.transport.certificates import CertificateAuthority
 
 pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="the load generator uses epoll")
 MESSAGES = [str(index) for index in range(200)]
@@ -147,6 +151,25 @@ async def test_slow_period_shows_a_stopped_generator() -> None:
     period = describe_slow_periods(records, samples)[0]
     assert period["max_send_delay_seconds"] > 0.5 > period["cpu_seconds"]
     assert period["lacked_connection_count"] > 0
+
+
+async def test_schedule_starts_after_slow_tls_handshakes(tmp_path: Path) -> None:
+    credentials = CertificateAuthority("secret").issue_credentials("predictor", ["127.0.0.1"])
+    (tmp_path / "ca.pem").write_bytes(credentials.ca_certificate)
+    (tmp_path / "server.pem").write_bytes(credentials.certificate + credentials.key)
+    tls_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    tls_context.load_cert_chain(tmp_path / "server.pem")
+    options = LoadOptions(rate=200, max_seconds=0.2, connection_count=4, ca_file=str(tmp_path / "ca.pem"))
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        url = f"https://127.0.0.1:{listener.getsockname()[1]}"
+        with LoadGenerator([url], "secret", create_predict_bodies(MESSAGES), options) as load:
+            await asyncio.sleep(1)
+            accepted_at, loop = time.monotonic_ns(), asyncio.get_running_loop()
+            async with await loop.create_server(web.Server(answer_prediction), sock=listener, ssl=tls_context):
+                await asyncio.to_thread(load.wait_until_connected)
+                records = await asyncio.to_thread(load.wait)
+    assert records["scheduled_at"][0] > accepted_at
+    assert set(records["status"].tolist()) == {200}
 
 
 async def test_requests_to_a_timed_out_predictor_time_out() -> None:
