@@ -586,7 +586,7 @@ def create_batch_commit(
     reference = ObjectReference(f"batches/{attempt_id}-batch", 200 * record_count, random.randbytes(32))
     batch = BatchObject(reference, 4000, random.randbytes(32))
     user_prefixes = None if is_bulk else random.randbytes(4 * record_count)
-    return protocol.CommitBatch(attempt_id, batch, shard_indexes.astype("<u2").tobytes(), is_bulk, user_prefixes)
+    return protocol.CommitBatch(attempt_id, batch, {0: shard_indexes.astype("<u2").tobytes()}, is_bulk, user_prefixes)
 
 
 async def _run_nodes(

@@ -275,7 +275,7 @@ class Cluster:
                 np.unique(self._draw_shard_indexes(record_count)),
                 self._generator.bytes(4 * record_count),
             )
-            request = protocol.CommitBatch(attempt.attempt_id, batch, indexes.tobytes(), False, prefixes)
+            request = protocol.CommitBatch(attempt.attempt_id, batch, {0: indexes.tobytes()}, False, prefixes)
             self.call_later(0.02, self.send_request, request)
 
         self.send_request(protocol.OpenIngest(), commit_batch)

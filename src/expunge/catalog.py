@@ -4,8 +4,8 @@ Each ensemble owns MAX_SHARD_COUNT consecutive indexes of one cluster-wide shard
 pages and the control state use that `shard_index`. Placement and the public interface use the `local_index`, which
 counts from 0 in each ensemble. For the default ensemble, the one of the configuration file, the two are equal.
 
-A ledger entry lists the default ensemble's shard indexes even after that ensemble is deleted. Those of other ensembles
-are called routes, and are stored only encrypted (`data/tombstones/sealing.py`).
+The shards that a batch or an erasure names are its *routes*. They are stored only encrypted, except those that a ledger
+entry lists (`data/tombstones/listed_shards.py`).
 """
 
 import re
@@ -29,7 +29,7 @@ PROMOTED_MODEL_NAME = "expunge"
 CLUSTER_WIDE_KEYS = ("user_id_type", "record_id_type", "feature_count")
 _NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,62}")
 
-# By the id of each ensemble but the founding one, local shard indexes as little-endian uint16.
+# By ensemble id, local shard indexes as little-endian uint16.
 Routes = dict[int, bytes]
 # By ensemble id, what places and hashes its records.
 Layouts = Mapping[int, EnsembleConfig]

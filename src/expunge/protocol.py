@@ -192,7 +192,6 @@ class CopiedBatch(Message, frozen=True):
     """The fields are those of CommitBatch."""
 
     object: BatchObject
-    shard_indexes: bytes
     routes: Routes
 
 
@@ -499,12 +498,11 @@ class CommitBatch(Request[int], frozen=True):
 
     attempt_id: int
     object: BatchObject | None
-    # Those of the default ensemble, as little-endian uint16.
-    shard_indexes: bytes
+    # The shards that have records in the batch, for every ensemble.
+    routes: Routes
     is_bulk: bool
     # The first four bytes of the keyed hash of each record's user. None if the batch may hold any user.
     user_prefixes: bytes | None = None
-    routes: Routes = field(default_factory=dict)
 
 
 class ErasureRequest(Message, frozen=True):

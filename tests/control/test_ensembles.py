@@ -29,7 +29,7 @@ def create_batch(attempt_id):
 
 def create_copy_result(job):
     routes = {target.id: ALL_LOCAL_INDEXES for target in job.copy_targets}
-    batch = protocol.CopiedBatch(create_batch(job.attempt_id), b"", routes)
+    batch = protocol.CopiedBatch(create_batch(job.attempt_id), routes)
     return protocol.FinishCopy(job.attempt_id, job.snapshot.ledger_head, [batch])
 
 
@@ -155,9 +155,9 @@ def test_ensemble_below_the_vote_floor_cannot_be_promoted(driver):
 
 def ingest_into_all_ensembles(driver):
     attempt = driver.run_iteration(protocol.OpenIngest())[0]
-    routes = {ensemble.id: ALL_LOCAL_INDEXES for ensemble in attempt.catalog.ensembles[1:]}
+    routes = {0: bytes(2)} | {ensemble.id: ALL_LOCAL_INDEXES for ensemble in attempt.catalog.ensembles[1:]}
     batch = create_batch(attempt.attempt_id)
-    driver.run_iteration(protocol.CommitBatch(attempt.attempt_id, batch, bytes(2), is_bulk=False, routes=routes))
+    driver.run_iteration(protocol.CommitBatch(attempt.attempt_id, batch, routes, is_bulk=False))
 
 
 def test_routes_are_stored_encrypted_and_survive_a_failover(driver):

@@ -19,7 +19,7 @@ def is_refused(driver, is_bulk=True):
         (attempt,) = driver.run_iteration(protocol.OpenIngest(is_bulk))
     except OverloadedError:
         return True
-    driver.run_iteration(protocol.CommitBatch(attempt.attempt_id, None, b"", is_bulk))
+    driver.run_iteration(protocol.CommitBatch(attempt.attempt_id, None, {}, is_bulk))
     return False
 
 

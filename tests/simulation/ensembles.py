@@ -1,7 +1,6 @@
 """An operator who creates, promotes and deletes ensembles, and the placement of simulated users."""
 
 from expunge import protocol
-from expunge.catalog import DEFAULT_ENSEMBLE_ID
 from expunge.config import EnsembleConfig, TrainingSpecification
 from expunge.control.state.entities import encode_shard_indexes
 
@@ -20,9 +19,7 @@ def get_shard_index(ensemble, user):
 
 
 def create_routes(ensembles, users):
-    """Return the shard indexes of the default ensemble, and the routes of the others."""
-    routes = {item.id: encode_shard_indexes([get_local_index(item, user) for user in users]) for item in ensembles}
-    return routes.pop(DEFAULT_ENSEMBLE_ID, b""), routes
+    return {item.id: encode_shard_indexes([get_local_index(item, user) for user in users]) for item in ensembles}
 
 
 def choose_change(cluster, random):

@@ -4,7 +4,7 @@ import contextlib
 from array import array
 
 from expunge import formats, protocol
-from expunge.catalog import create_default_catalog
+from expunge.catalog import DEFAULT_ENSEMBLE_ID, create_default_catalog
 from expunge.control.state.entities import encode_shard_indexes
 from expunge.errors import CatalogChangedError, ConflictError, ExpungeError, NotFoundError, UnavailableError
 from tests.simulation.controller import LeaderCaller
@@ -43,11 +43,11 @@ class Gateway(LeaderCaller):
             is_written = bool(accepted_records) and await write_objects(self, [reference])
             batch_object = formats.BatchObject(reference, 0, b"") if is_written else None
             ensembles = attempt.catalog.ensembles
-            shard_indexes, routes = create_routes(ensembles, [user for user, _ in accepted_records])
+            routes = create_routes(ensembles, [user for user, _ in accepted_records])
             is_bulk = self.random.random() < 0.1
             user_prefixes = None if is_bulk else array("I", [user for user, _ in accepted_records]).tobytes()
             reply = await self.call_leader(
-                protocol.CommitBatch(attempt.attempt_id, batch_object, shard_indexes, is_bulk, user_prefixes, routes)
+                protocol.CommitBatch(attempt.attempt_id, batch_object, routes, is_bulk, user_prefixes)
             )
             if not accepted_records or (is_written and not isinstance(reply, ExpungeError)):
                 self.checker.accepted_records.update(accepted_records)
@@ -66,7 +66,7 @@ class Gateway(LeaderCaller):
                     now - arrival_time,
                     encode_tombstones(users),
                     self._encode_shard_indexes(users),
-                    routes=create_routes(self._ensembles, users)[1],
+                    routes=create_routes([item for item in self._ensembles if item.id != DEFAULT_ENSEMBLE_ID], users),
                 )
                 for users, arrival_time in self._waiting_erasures
             ]

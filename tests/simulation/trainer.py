@@ -119,7 +119,7 @@ class Trainer(LeaderCaller):
         return protocol.FinishCopy(
             job.attempt_id,
             job.snapshot.ledger_head,
-            [protocol.CopiedBatch(formats.BatchObject(reference, 0, b""), *routes)],
+            [protocol.CopiedBatch(formats.BatchObject(reference, 0, b""), routes)],
         )
 
     async def _train_slices(self, job, old_keys, records, training_seconds):

@@ -124,7 +124,7 @@ class ControlDriver:
         attempt = attempt or self.run_iteration(protocol.OpenIngest())[0]
         batch = formats.BatchObject(create_reference(f"batches/{attempt.attempt_id}-batch"), 1, b"")
         indexes, prefixes = array("H", shard_indexes).tobytes(), user_prefixes and array("I", user_prefixes).tobytes()
-        self.run_iteration(protocol.CommitBatch(attempt.attempt_id, batch, indexes, is_bulk, prefixes))
+        self.run_iteration(protocol.CommitBatch(attempt.attempt_id, batch, {0: indexes}, is_bulk, prefixes))
 
     def erase(self, *shard_indexes, waited_seconds=0, user_prefix=0):
         """Admit an erasure with one tombstone for each of `shard_indexes`, and return its id."""

@@ -16,7 +16,7 @@ from operator import attrgetter
 import numpy as np
 from numpy.typing import NDArray
 
-from expunge.catalog import DEFAULT_ENSEMBLE_ID
+from expunge.catalog import Routes
 from expunge.control.state.batch_matrix import BatchMatrix
 from expunge.control.state.entities import (
     BATCH_PREFIX,
@@ -31,6 +31,7 @@ from expunge.control.state.write_batch import WriteBatch, load_values
 from expunge.data.tombstones.sealing import RouteCipher
 from expunge.errors import AttemptClosedError, OverloadedError
 from expunge.formats import TOMBSTONE_BYTES, Batch, BatchObject, LedgerEntry
+from expunge.migrations.old_control_states import add_unsealed_route
 from expunge.protocol import CommitBatch, PollSweep
 
 # The limit of the batches that the promoted ensemble has yet to compact, and that of all batches.
@@ -100,7 +101,7 @@ class IngestTracker:
         for record in sorted(load_values(stored, BATCH_PREFIX, BatchRecord), key=lambda record: record.batch.number):
             local_indexes = {
                 key: indexes[compacted_numbers[key][indexes] < record.batch.number]
-                for key, indexes in self._decode_indexes(record).items()
+                for key, indexes in self._decode_indexes(self._open_routes(record)).items()
             }
             self._track_batch(record, local_indexes, now)
 
@@ -162,10 +163,10 @@ class IngestTracker:
     ) -> list[Shard]:
         """Return the shards for which it is the first batch, or which now have MAX_SHARD_BATCHES."""
         new_batch = Batch(batch_number, batch_object, attempt.cutoff_day)
-        record = BatchRecord(new_batch, attempt.filtered_sequence, request.shard_indexes, request.is_bulk)
-        record.sealed_routes = self._cipher.seal_routes(request.routes, batch_object.reference.key)
+        sealed_routes = self._cipher.seal_routes(request.routes, batch_object.reference.key)
+        record = BatchRecord(new_batch, attempt.filtered_sequence, b"", request.is_bulk, sealed_routes)
         self._write_batch.save(get_batch_key(batch_number), record)
-        shards = self._track_batch(record, local_indexes := self._decode_indexes(record), now)
+        shards = self._track_batch(record, local_indexes := self._decode_indexes(request.routes), now)
         if not local_indexes:  # A copy job wrote the batch for an ensemble that was deleted meanwhile.
             self._release_batch(self.batches[batch_number])
         elif request.user_prefixes is not None and self._prefix_count < MAX_TRACKED_USER_COUNT:
@@ -201,10 +202,12 @@ class IngestTracker:
     def _forget_prefixes(self, batch: UncompactedBatch) -> None:
         self._prefix_count -= len(self._batch_prefixes.pop(batch, ()))
 
-    def _decode_indexes(self, record: BatchRecord) -> dict[int, NDArray[np.intp]]:
-        """Return the local indexes of the batch's shards, for each ensemble that still exists and has any."""
+    def _open_routes(self, record: BatchRecord) -> Routes:
         routes = self._cipher.open_routes(record.sealed_routes, record.batch.object.reference.key)
-        routes = {**routes, DEFAULT_ENSEMBLE_ID: record.shard_indexes}
+        return add_unsealed_route(routes, record.unsealed_route)
+
+    def _decode_indexes(self, routes: Routes) -> dict[int, NDArray[np.intp]]:
+        """Return the local indexes of the batch's shards, for each ensemble that still exists and has any."""
         return {key: decode_index_array(routes[key]) for key in self._shards.by_ensemble if routes.get(key)}
 
     def _track_batch(self, record: BatchRecord, local_indexes: dict[int, NDArray[np.intp]], now: float) -> list[Shard]:

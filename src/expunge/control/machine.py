@@ -167,7 +167,7 @@ class ControlMachine:
     ) -> None:
         """Queue the erasures of `entry`, which is already durable in the ledger as `head`.
 
-        `erasure_routes` maps the id of an erasure to its shards outside the default ensemble.
+        `erasure_routes` maps the id of an erasure to the routes that `entry` does not list.
         """
         if entry.parent_head != self.header.ledger_head:
             raise InvariantError(f"the entry does not extend the ledger: {entry.sequence=}, {self.header.ledger_head=}")
@@ -360,9 +360,7 @@ class ControlMachine:
         sequence = attempt.job.snapshot.erasure_sequence if shard.untrained else self.header.ledger_head.sequence
         for batch in request.batches:
             # A bulk batch would pause the training of the promoted ensemble.
-            commit = protocol.CommitBatch(
-                request.attempt_id, batch.object, batch.shard_indexes, is_bulk=False, routes=batch.routes
-            )
+            commit = protocol.CommitBatch(request.attempt_id, batch.object, batch.routes, is_bulk=False)
             self._commit_batch(commit, OpenIngestAttempt(sequence, self.now))
         self.transitions.finish_copy(shard, attempt)
 

@@ -4,6 +4,8 @@ from collections.abc import Iterable, Mapping
 
 import msgspec
 
+from expunge.catalog import DEFAULT_ENSEMBLE_ID, Routes
+
 # Formats 1 and 2 registered each predictor, in the state and under a key that the predictor read to renew its lease.
 _REGISTRATION_PREFIX = "predictor/"
 OLD_REGISTRATION_KEY_RANGE = ("serving/predictors/", "serving/predictors0")
@@ -18,6 +20,11 @@ def has_old_objects(format_version: int) -> bool:
 def has_change_number(format_version: int) -> bool:
     """Without a `change_number`, any later commit may have been a change."""
     return format_version >= 3
+
+
+def add_unsealed_route(routes: Routes, unsealed_route: bytes) -> Routes:
+    """A batch's record had the route of the default ensemble in clear, beside the sealed `routes` of the others."""
+    return {DEFAULT_ENSEMBLE_ID: unsealed_route} | routes
 
 
 def list_registration_keys(keys: Iterable[str]) -> list[str]:

@@ -258,7 +258,8 @@ class Simulation:
                 self.trainers.shards[shard_index].has_unread_records = True
 
         batch = formats.BatchObject(REFERENCE, 0, b"")
-        request = protocol.CommitBatch(attempt.attempt_id, batch, encode_shard_indexes(shard_indexes), is_bulk=False)
+        routes = {attempt.catalog.promoted_id: encode_shard_indexes(shard_indexes)}
+        request = protocol.CommitBatch(attempt.attempt_id, batch, routes, is_bulk=False)
         self._send_request(request, record_batch)
 
     def _record_changes(self) -> None:

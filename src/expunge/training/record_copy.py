@@ -57,7 +57,7 @@ def _write_batch(context: JobContext, number: int, batch: EncodedBatch) -> Copie
     key = create_object_key(BATCH_GROUP, context.job.attempt_id, f"{COPIED_BATCH_PREFIX}{number}")
     reference = ObjectReference(key, len(batch.data), blake3(batch.data).digest())
     context.objects.start_put_group([(reference, batch.data)]).result()
-    return CopiedBatch(BatchObject(reference, batch.index_size, batch.index_digest), batch.shard_indexes, batch.routes)
+    return CopiedBatch(BatchObject(reference, batch.index_size, batch.index_digest), batch.routes)
 
 
 def _group_tables(tables: Iterable[pa.Table]) -> Iterator[pa.Table]:

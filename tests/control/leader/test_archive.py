@@ -90,7 +90,7 @@ def commit_ingest(driver):
     run_iteration(driver)
     attempt_id = driver.take_commands(events.SendReply)[-1].result.attempt_id
     batch = BatchObject(create_reference(f"batches/{attempt_id}-batch"), 1, b"")
-    driver.send_event(events.RequestReceived(protocol.CommitBatch(attempt_id, batch, bytes(2), False), "gateway"))
+    driver.send_event(events.RequestReceived(protocol.CommitBatch(attempt_id, batch, {0: bytes(2)}, False), "gateway"))
     run_iteration(driver)
     run_iteration(driver)
     return driver.take_commands(events.WriteArchiveChangeNumber)

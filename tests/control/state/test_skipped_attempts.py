@@ -94,7 +94,7 @@ def test_old_ranges_are_dropped_only_once_every_store_has_confirmed_a_sweep():
 @pytest.mark.parametrize(
     "change",
     [
-        protocol.CommitBatch(1, BatchObject(create_reference("batches/1-batch"), 1, b""), bytes(2), False),
+        protocol.CommitBatch(1, BatchObject(create_reference("batches/1-batch"), 1, b""), {0: bytes(2)}, False),
         protocol.CreateEnsemble("second", SPECIFICATION, "1"),
     ],
     ids=["ingest", "ensemble"],

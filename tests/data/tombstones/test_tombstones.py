@@ -89,7 +89,7 @@ def test_batch_holds_each_remaining_record_in_the_range_of_its_shard() -> None:
     user_ids = []
     for shard_index in range(ENSEMBLE.shard_count):
         part = find_shard_range(bytes(batch.data[: batch.index_size]), shard_index)
-        assert (part is not None) == (shard_index in np.frombuffer(batch.shard_indexes, "<u2"))
+        assert (part is not None) == (shard_index in np.frombuffer(batch.routes[0], "<u2"))
         if part is not None:
             column = decode_shard_range(batch.data[part.offset : part.offset + part.size], ENSEMBLE)["user_id"]
             assert set(compute_shard_indexes(column, ENSEMBLE)) == {shard_index}
@@ -101,7 +101,7 @@ def test_batch_holds_each_remaining_record_in_the_range_of_its_shard() -> None:
 def test_batch_without_remaining_records_names_no_shard(record_count: int) -> None:
     table = create_table([create_record("a", 0)] * record_count, ENSEMBLE)
     batch = encode_batch(table, {0: ENSEMBLE}, KEY, create_index({"e": ["a"]}), 1)
-    assert (batch.accepted_count, len(batch.suppressed_rows), batch.shard_indexes) == (0, record_count, b"")
+    assert (batch.accepted_count, len(batch.suppressed_rows), batch.routes) == (0, record_count, {0: b""})
 
 
 @pytest.mark.parametrize("target", ["a", ("a", "r")])

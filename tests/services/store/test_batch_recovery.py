@@ -52,7 +52,7 @@ async def test_intact_batch_is_returned_and_a_torn_one_is_not(tmp_path, mock_s3,
         await objects.put("batches/2-batch", batch.data[:-1])
         await wait_until_async(lambda: has_bucket or 0 in cluster.list_holders(reference.key))
         (record,) = await recover_batches(cluster)
-        assert (record.batch.object.reference, record.shard_indexes) == (reference, batch.shard_indexes)
+        assert (record.batch.object.reference, record.unsealed_route) == (reference, b"")
         assert RouteCipher(get_key(cluster)).open_routes(record.sealed_routes, reference.key) == batch.routes
 
 
@@ -64,7 +64,8 @@ async def test_records_of_a_partial_copy_become_a_batch_for_every_ensemble(clust
         await objects.put_on_node("node-0", f"partial-batches/{attempt_id}-batch", data)
     (record,) = await recover_batches(cluster)
     assert await recover_batches(cluster) == [record]
-    assert decode_shard_indexes(record.shard_indexes) == [1]
+    routes = RouteCipher(get_key(cluster)).open_routes(record.sealed_routes, record.batch.object.reference.key)
+    assert decode_shard_indexes(routes[0]) == [1]
     data = bytes(await objects.get(record.batch.object.reference))
     new_ranges = list_ranges(data[: record.batch.object.index_size])
     expected_user_ids = read_user_ids(batch.data, ranges[1:])

@@ -116,9 +116,9 @@ class Recovery:
         records = []
         for key in sorted(keys & self._disks.object_keys):
             users = [user for user, _ in self._disks.contents[key].records]
-            shard_indexes, routes = create_routes(state.shards.catalog.ensembles, users)
+            routes = create_routes(state.shards.catalog.ensembles, users)
             batch = Batch(0, BatchObject(ObjectReference(key, 1, b""), 0, b""))
-            records.append(BatchRecord(batch, 0, shard_indexes, False, RouteCipher(b"").seal_routes(routes, key)))
+            records.append(BatchRecord(batch, 0, b"", False, RouteCipher(b"").seal_routes(routes, key)))
         return records
 
     async def restore_cluster(self, backup, consent):

@@ -106,7 +106,7 @@ class ShardRecord(Struct, array_like=True):
 
 class ErasureRecord(Struct, array_like=True, gc=False):
     status: ErasureStatus
-    # Those of the default ensemble. Distinct, as little-endian uint16.
+    # Those that the ledger entry lists. Distinct, as little-endian uint16.
     shard_indexes: bytes
     # Empty if the erasure was recovered from the ledger, in which case it covers all shards of the other ensembles.
     sealed_routes: bytes = b""
@@ -119,7 +119,8 @@ class ErasureRecord(Struct, array_like=True, gc=False):
 class BatchRecord(Struct, array_like=True):
     batch: Batch
     filtered_sequence: int
-    shard_indexes: bytes
+    # Empty. Formats 1 to 6 stored one ensemble's route here (`migrations/old_control_states.py`).
+    unsealed_route: bytes
     is_bulk: bool
     sealed_routes: bytes = b""
 

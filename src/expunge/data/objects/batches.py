@@ -19,7 +19,7 @@ import numpy as np
 import pyarrow as pa
 from blake3 import blake3
 
-from expunge.catalog import DEFAULT_ENSEMBLE_ID, MAX_SHARD_COUNT, Layouts, Routes, get_ensemble_id, get_local_index
+from expunge.catalog import MAX_SHARD_COUNT, Layouts, Routes, get_ensemble_id, get_local_index
 from expunge.config import EnsembleConfig
 from expunge.data.kernels.columns import HASH_TYPE, create_hash_column, get_contiguous_array, get_hashes
 from expunge.data.objects.revisions import encode_markers
@@ -43,8 +43,7 @@ class EncodedBatch:
     data: memoryview
     index_size: int
     index_digest: bytes
-    # The default ensemble's shards that have records in the batch, ascending, as little-endian uint16.
-    shard_indexes: bytes
+    # The shards that have records in the batch, ascending.
     routes: Routes
     shard_ranges: dict[int, ByteRange]
     # The records in the batch. These include expired ones with a revision, which still supersede others.
@@ -117,7 +116,6 @@ def encode_batch(
         data=np.concatenate([np.frombuffer(part, np.uint8) for part in (memoryview(index), *ranges.values())]).data,
         index_size=index_size,
         index_digest=blake3(index).digest(),
-        shard_indexes=routes.pop(DEFAULT_ENSEMBLE_ID, b""),
         routes=routes,
         shard_ranges={shard_index: ByteRange(offset, size, digest) for shard_index, offset, size, digest in entries},
         accepted_count=len(accepted_rows),
@@ -137,7 +135,6 @@ def encode_marker_batch(markers: np.ndarray, layouts: Layouts) -> EncodedBatch:
         data=memoryview(index + data),
         index_size=index_size,
         index_digest=blake3(index).digest(),
-        shard_indexes=routes.pop(DEFAULT_ENSEMBLE_ID, b""),
         routes=routes,
         shard_ranges={},
         accepted_count=0,

@@ -1,4 +1,4 @@
-"""Encrypts the shard indexes of every ensemble but the founding one, before they are stored.
+"""Encrypts shard indexes before they are stored. `listed_shards.py` has the exception.
 
 Placement uses no secret. One index of 1,024 shards reveals 10 bits of a user id, and those of three layouts would
 identify a sequential id among a billion. The keys derive from the tombstone key, which protects the ids themselves.

@@ -225,12 +225,10 @@ class Ingestor:
         except ExpungeError:
             # An open attempt delays purges until it expires.
             with contextlib.suppress(ExpungeError):
-                await leader.call(CommitBatch(attempt.attempt_id, None, b"", is_bulk), timeout_seconds=1)
+                await leader.call(CommitBatch(attempt.attempt_id, None, {}, is_bulk), timeout_seconds=1)
             raise
         user_prefixes = batch.user_prefixes if batch.accepted_count <= MAX_BATCH_USER_COUNT else None
-        request = CommitBatch(
-            attempt.attempt_id, batch_object, batch.shard_indexes, is_bulk, user_prefixes, batch.routes
-        )
+        request = CommitBatch(attempt.attempt_id, batch_object, batch.routes, is_bulk, user_prefixes)
         return batch, await leader.call(request)
 
     async def _write_batch(self, table: pa.Table, attempt: IngestAttempt) -> tuple[EncodedBatch, BatchObject | None]:

@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pyarrow as pa
 
-from expunge.catalog import DEFAULT_ENSEMBLE_ID, Catalog, get_ensemble_id, get_layouts, get_local_index
+from expunge.catalog import Catalog, get_ensemble_id, get_layouts, get_local_index
 from expunge.control.state.entities import BatchRecord, encode_shard_indexes
 from expunge.data.objects.batches import decode_listed_ranges, encode_batch, list_ranges, verify_batch
 from expunge.data.records.schema import concatenate_records, select_record_columns
@@ -85,6 +85,5 @@ class BatchRecovery:
         for shard_index in list_ranges(data[: batch_object.index_size]):
             local_indexes.setdefault(get_ensemble_id(shard_index), []).append(get_local_index(shard_index))
         routes = {ensemble_id: encode_shard_indexes(indexes) for ensemble_id, indexes in local_indexes.items()}
-        shard_indexes = routes.pop(DEFAULT_ENSEMBLE_ID, b"")
         sealed_routes = RouteCipher(self.tombstone_key).seal_routes(routes, key)
-        return BatchRecord(Batch(0, batch_object), 0, shard_indexes, is_bulk=False, sealed_routes=sealed_routes)
+        return BatchRecord(Batch(0, batch_object), 0, b"", is_bulk=False, sealed_routes=sealed_routes)
