@@ -13,7 +13,7 @@ from expunge.planning.simulation import Simulation
 from expunge.planning.workload import SECONDS_PER_DAY, Layout, Population, Workload
 
 SEEDS = range(3)
-SHARD_COUNT, SLOT_COUNT, REQUEST_COUNT = 128, 16, 1000
+SHARD_COUNT, SLOT_COUNT, REQUEST_COUNT = 128, 16, 500
 
 
 def get_burst_delay_seconds(shard):
@@ -44,7 +44,8 @@ SCENARIOS = [
 
 def run_scenario(seed, shape, placement, job_seconds, load):
     options = {"wave_seconds": load} if shape else {"erasures_per_day": load * SECONDS_PER_DAY}
-    workload = Workload(training_seconds=job_seconds * SHARD_COUNT, records_per_second=0, is_paced=True, **options)
+    options |= {"record_count": 10**6, "records_per_second": 0, "wave_size": 10_000, "is_paced": True}
+    workload = Workload(training_seconds=job_seconds * SHARD_COUNT, **options)
     population = Population(workload, Layout(shard_count=SHARD_COUNT, slot_count=SLOT_COUNT, placement=placement), seed)
     simulation = Simulation(population, population.create_wave(shape, request_count=REQUEST_COUNT) if shape else [])
     simulation.run_until_recovered(60_000) if shape else simulation.run_until(40)

@@ -10,6 +10,8 @@ modules that may call one.
     segment, format 1                      through 0.7.0   segment_v1.py
     ledger database, format 1              through 0.2.0   ledger_database_v1.py
     control state, formats 1 to 6          through 0.7.0   old_control_states.py
+    version or backup without a catalog    through 0.7.0   old_catalogs.py
+    ensemble id that was used twice        through 0.5.0   old_catalogs.py
     ledger archive without a cluster id    through 0.7.0   old_archives.py
     bucket prefix without a cluster id     through 0.7.0   old_prefixes.py
 
@@ -19,7 +21,7 @@ These readers are elsewhere, because their data cannot be converted or because t
     receipt, formats 1 to 4                privacy/signing.py; it is signed
     weights of subword version 1           models/; an ensemble keeps its model version
     batch, format 1                        data/objects/batches.py; still written for records without revisions
-    no stored founding catalog             control/shards.py and services/predictor/versions.py derive it
+    control state without a catalog        control/shards.py, which creates the catalog as for a new cluster
     log entry without a checksum           storage/metadata/commit_log.py
     disk id without an objects id          services/store/node_directory.py
     user id that was never checked         services/gateway/id_scan.py

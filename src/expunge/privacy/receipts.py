@@ -7,8 +7,9 @@ import numpy as np
 from msgspec.structs import asdict, replace
 
 from expunge.api import create_erasure_info
-from expunge.catalog import DEFAULT_ENSEMBLE_ID, get_local_index
+from expunge.catalog import get_local_index
 from expunge.data.tombstones.index import compute_tombstone_fingerprints
+from expunge.data.tombstones.listed_shards import LISTED_ENSEMBLE_ID
 from expunge.data.tombstones.sealing import ResultCipher
 from expunge.formats import TOMBSTONE_BYTES, ErasureDetails, ErasureStatus, LedgerErasure, ShardResult, VoterRecord
 from expunge.privacy.bodies import ErasureReceipt, ShardReceipt, VersionCheck, VersionReason
@@ -59,11 +60,11 @@ class ErasureOutcome:
         self._shards: dict[tuple[int, int], ShardReceipt] = {}
         # With partial counts, 0 would be signed as "No records matched", and a model may not be the first clean one.
         results = [] if details.status.has_partial_counts else details.results
-        self._add_default_results([result for result in results if not result.sealed_fields])
+        self._add_listed_results([result for result in results if not result.sealed_fields])
         if sealed_results := [result for result in results if result.sealed_fields]:
             self._add_sealed_results(sealed_results, ResultCipher(tombstone_key))
         if self._names and details.status.retrained_at is not None and not details.status.has_partial_counts:
-            # Outside the default ensemble, no shard reports on a tombstone that matched nothing.
+            # Only a listed shard reports on a tombstone that matched nothing.
             self.match_counts = np.maximum(self.match_counts, 0)
         # A signature would lend weight to a time that the cluster cannot check, so this omits `requested_at`.
         info = asdict(create_erasure_info(details.status))
@@ -123,16 +124,16 @@ class ErasureOutcome:
             index, result.matched_records, weights_digest.hex() or None, name
         )
 
-    def _add_default_results(self, results: list[ShardResult]) -> None:
+    def _add_listed_results(self, results: list[ShardResult]) -> None:
         shard_indexes = np.frombuffer(self.erasure.shard_indexes, "<u2").astype(np.int32)
         for result in results:
             if self._may_await_model(result.weights_digest):
                 continue
             self.match_counts[shard_indexes == result.shard_index] = np.frombuffer(result.match_counts, "<u4")
             self._add_shard(result, result.shard_index, result.weights_digest)
-        if self._names and (DEFAULT_ENSEMBLE_ID not in self._names or self.details.status.retrained_at is not None):
+        if self._names and (LISTED_ENSEMBLE_ID not in self._names or self.details.status.retrained_at is not None):
             shard_indexes[self.match_counts < 0] = -1  # The ensemble was deleted before these shards reported.
-        self._shard_indexes[DEFAULT_ENSEMBLE_ID] = shard_indexes
+        self._shard_indexes[LISTED_ENSEMBLE_ID] = shard_indexes
 
     def _add_sealed_results(self, results: list[ShardResult], cipher: ResultCipher) -> None:
         fingerprints = compute_tombstone_fingerprints(np.frombuffer(self.erasure.tombstones, "<u8").reshape(-1, 4))

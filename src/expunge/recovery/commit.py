@@ -8,7 +8,7 @@ from collections.abc import Mapping
 
 from msgspec.structs import replace
 
-from expunge.catalog import DEFAULT_ENSEMBLE_ID, Routes, get_ensemble_id
+from expunge.catalog import Routes
 from expunge.control.nodes.membership import Membership, save_restored_members, save_unknown_disks
 from expunge.control.nodes.placement import OWNER_TABLE_PREFIX
 from expunge.control.nodes.unread_disks import (
@@ -40,6 +40,7 @@ from expunge.control.state.shard_table import CATALOG_KEY, ShardTable
 from expunge.control.state.write_batch import Changes, WriteBatch
 from expunge.control.versions.acknowledgment import save_recovered_leases
 from expunge.control.versions.tracker import VersionTracker
+from expunge.data.tombstones.listed_shards import is_shard_listed
 from expunge.formats import ShardCopy
 from expunge.recovery.evidence import Evidence
 from expunge.recovery.plan import RecoveryPlan
@@ -164,7 +165,7 @@ def _fence_old_shards(evidence: Evidence, plan: RecoveryPlan, records: list[Eras
     old_records = evidence.metadata.erasure_records
     enforced_ids = {key for key, record in old_records.items() if record.status.acknowledged_at is not None}
     # In descending order, each shard is fenced once. The routes of the lost entries are unknown, so the first erasure
-    # fences every shard outside the default ensemble, and the others need not visit those again.
+    # fences every shard that the ledger does not list, and the others need not visit those again.
     routes: Routes = {}
     for record in reversed([record for record in records if record.status.id not in enforced_ids]):
         for shard in shards.select_shards(record.shard_indexes, routes, record.status.sequence):
@@ -196,7 +197,7 @@ def _create_shard_record(
 ) -> ShardRecord:
     """A copy without a model is fenced."""
     model = copy.model
-    if model and get_ensemble_id(copy.shard_index) != DEFAULT_ENSEMBLE_ID:
+    if model and not is_shard_listed(copy.shard_index):
         # The restored erasures have no routes, and so cover this shard. The copy has kept its model only because no
         # tombstone names one of its users, so the model already enforces all of them.
         model = replace(model, erasure_sequence=copy.ledger_head.sequence)

@@ -13,10 +13,10 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from expunge.catalog import DEFAULT_ENSEMBLE_ID, Catalog, EnsembleDefinition, create_default_catalog, get_ensemble_id
+from expunge.catalog import Catalog, EnsembleDefinition, create_default_catalog, get_ensemble_id
 from expunge.data.objects.object_kinds import get_object_kind
-from expunge.errors import InvalidInputError
 from expunge.formats import EPOCH_SHIFT, ShardCopy, parse_object_key, parse_shard_group
+from expunge.migrations.old_catalogs import check_reused_ids
 from expunge.recovery.evidence import Evidence, Inventory
 from expunge.recovery.history import History, get_attempt_id
 
@@ -98,7 +98,8 @@ def plan_shards(evidence: Evidence, history: History) -> ShardPlan:
         if not any(map(assessor.is_complete, newest.ensembles)):
             catalog = _add_deleted_sources(newest, catalogs, evidence)
         catalog = _renumber_catalog(catalog, catalogs, history.epoch_start + 1)
-        _check_ensemble_ids(catalog, catalogs, evidence)
+        if evidence.backup:
+            check_reused_ids(_list_known_definitions(catalog, catalogs, evidence), evidence.backup.catalog)
     conditions = assessor.assess_shards(catalog)
     if all(index in inventory.copies for index in conditions):
         catalog = _rebuild_small_ensembles(catalog, assessor)
@@ -273,21 +274,12 @@ def _add_deleted_sources(newest: Catalog, catalogs: list[Catalog], evidence: Evi
     return replace(newest, ensembles=tuple(ensembles.values()))
 
 
-def _check_ensemble_ids(catalog: Catalog, catalogs: list[Catalog], evidence: Evidence) -> None:
-    """After a rollback that no archive showed, releases through 0.5.0 gave a new ensemble the id of a lost one."""
+def _list_known_definitions(catalog: Catalog, catalogs: list[Catalog], evidence: Evidence) -> list[EnsembleDefinition]:
+    """Return what `catalogs` and the disks define under the ids of the ensembles of `catalog`."""
     stored_ids = set(map(get_ensemble_id, evidence.inventory.manifests))
     known = [item for source in catalogs for item in source.ensembles]
     known += (item for item in evidence.inventory.deleted_ensembles if item.id in stored_ids)
-    for ensemble in known:
-        other = evidence.backup.catalog.find_ensemble(ensemble.id) if evidence.backup else None
-        is_restored = ensemble.id != DEFAULT_ENSEMBLE_ID and catalog.find_ensemble(ensemble.id)
-        if is_restored and other and other.specification != ensemble.specification:
-            raise InvalidInputError(
-                f"ensemble {other.name} of the backup and ensemble {ensemble.name} of the cluster have the same id and"
-                " different specifications, because the cluster was rolled back. Start the cluster, after `expunge"
-                f" restore --from-disks` if it needs that. Create and promote a new ensemble, delete {ensemble.name},"
-                " wait until the cluster is settled, and restore the backup again"
-            )
+    return [item for item in known if catalog.find_ensemble(item.id)]
 
 
 def _renumber_catalog(catalog: Catalog, catalogs: list[Catalog], first_number: int) -> Catalog:

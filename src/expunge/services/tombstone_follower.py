@@ -4,7 +4,7 @@ Old entries are runs in the node's files, and recent ones are in this process's 
 background task moves them to a file, or finds that another process has. So neither the start-up time nor the private
 memory of a process depends on the cluster's age (journal/decisions/tombstone-runs.md).
 
-An ingest, or a job of the default ensemble, does not wait for a wave's entries, of which it needs a small part. It
+An ingest, or a job of a listed shard, does not wait for a wave's entries, of which it needs a small part. It
 reads that from the ledger, until the background task has the whole wave (journal/decisions/shard-tombstones.md).
 
 A worker has no directory, and keeps every run in memory.
@@ -26,8 +26,8 @@ from typing import Protocol
 
 import pyarrow as pa
 
-from expunge.catalog import DEFAULT_ENSEMBLE_ID, get_ensemble_id
 from expunge.data.tombstones.index import TombstoneIndex, check_entries, compute_user_hashes
+from expunge.data.tombstones.listed_shards import is_shard_listed
 from expunge.data.tombstones.runs import (
     TombstoneRun,
     create_partial_run,
@@ -101,7 +101,7 @@ class TombstoneFollower:
 
     async def load_shard_index(self, snapshot: ShardSnapshot) -> TombstoneIndex:
         """Like `load_index`, but the index may lack tombstones of users outside the shard of `snapshot`."""
-        head, is_listed = snapshot.ledger_head, get_ensemble_id(snapshot.shard_index) == DEFAULT_ENSEMBLE_ID
+        head, is_listed = snapshot.ledger_head, is_shard_listed(snapshot.shard_index)
         if is_listed and self._should_select(head, snapshot.large_entry_sequence):
             return await self._load_selection(head, snapshot.shard_index)
         return await self.load_index(head)

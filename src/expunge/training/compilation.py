@@ -6,7 +6,6 @@ import numpy as np
 import pyarrow as pa
 from numba.core.event import install_recorder
 
-from expunge.catalog import DEFAULT_ENSEMBLE_ID
 from expunge.config import EnsembleConfig, TrainingSpecification
 from expunge.data.objects.batches import encode_batch
 from expunge.data.records.json_limits import check_value_count
@@ -47,7 +46,7 @@ def _run_kernels(specification: TrainingSpecification) -> None:
         records, EnsembleConfig(feature_count=ensemble.feature_count, label_names=ensemble.label_names)
     )
     key = bytes(32)
-    encode_batch(table, {DEFAULT_ENSEMBLE_ID: ensemble}, key, TombstoneIndex(key), 0)
+    encode_batch(table, {0: ensemble}, key, TombstoneIndex(key), 0)
 
     (weights,) = train_records(table, specification).values()
     apply_delta(copy_state(weights), DeltaEncoder(weights).encode_delta(weights))

@@ -16,7 +16,7 @@ import pyarrow as pa
 from blake3 import blake3
 from msgspec.structs import replace
 
-from expunge.catalog import DEFAULT_ENSEMBLE_ID, EnsembleDefinition, get_ensemble_id
+from expunge.catalog import EnsembleDefinition, get_ensemble_id
 from expunge.config import TrainingSpecification
 from expunge.data.objects.batches import encode_batch, encode_marker_batch
 from expunge.data.objects.object_kinds import ObjectKind, get_object_kind
@@ -24,6 +24,7 @@ from expunge.data.objects.revisions import merge_markers
 from expunge.data.objects.shard_manifest import ShardManifest
 from expunge.data.records.schema import concatenate_records, select_record_columns
 from expunge.data.tombstones.index import TombstoneIndex, compute_user_hashes
+from expunge.data.tombstones.listed_shards import is_shard_listed
 from expunge.formats import Batch, BatchObject, ByteRange, LedgerHead, ObjectReference, ShardCopy, get_shard_group
 from expunge.protocol import Job, ShardSnapshot
 from expunge.training.batch_reader import BatchIndexCache, read_batch_markers, read_batch_records
@@ -202,7 +203,7 @@ class ShardRestorer:
         """Read the disks' segments `keys`, which the backup also holds, if an erasure since then may match them."""
         index, ensemble = copy.shard_index, self.specification.ensemble
         is_named = self.tombstones.is_shard_named(index, copy.trained_sequence, self.ledger_head.sequence)
-        if not is_named and get_ensemble_id(index) == DEFAULT_ENSEMBLE_ID:
+        if not is_named and is_shard_listed(index):
             return []
         tables = (read_stored_segment(disks.objects, key, index, ensemble) for key in keys)
         return [table for table in tables if table is not None]

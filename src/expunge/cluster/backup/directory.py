@@ -9,7 +9,7 @@ from typing import Protocol, TypeVar
 import msgspec
 from msgspec.structs import replace
 
-from expunge.catalog import Catalog, create_default_catalog
+from expunge.catalog import Catalog
 from expunge.cluster.backup.ledger_copy import LedgerCut
 from expunge.cluster.files import read_versioned_json
 from expunge.config import TrainingSpecification
@@ -20,6 +20,7 @@ from expunge.errors import (
 )
 from expunge.format_versions import BACKUP_FORMAT
 from expunge.formats import ShardCopy
+from expunge.migrations.old_catalogs import add_missing_catalog
 from expunge.models.bases import list_base_digests
 from expunge.storage.backup_files import ArchiveReader, LedgerCopy
 from expunge.storage.ledger.protocol import LedgerItem
@@ -53,7 +54,7 @@ def get_base_file_name(base_digest: str) -> str:
 
 
 def get_catalog(ledger: LedgerCopy) -> Catalog:
-    return ledger.catalog or create_default_catalog(ledger.identity.specification)
+    return add_missing_catalog(ledger.catalog, ledger.identity.specification)
 
 
 class BackupFiles(Protocol):

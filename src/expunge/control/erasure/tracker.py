@@ -17,7 +17,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from expunge.catalog import DEFAULT_ENSEMBLE_ID, Routes, get_ensemble_id
+from expunge.catalog import Routes
 from expunge.control.erasure.ages import AgeTracker
 from expunge.control.erasure.archive_progress import ArchiveProgress
 from expunge.control.erasure.stages import StageTracer
@@ -36,6 +36,7 @@ from expunge.control.state.entities import (
 from expunge.control.state.shard_table import ShardTable
 from expunge.control.state.write_batch import WriteBatch, load_values
 from expunge.control.versions.acknowledgment import Requirement
+from expunge.data.tombstones.listed_shards import LISTED_ENSEMBLE_ID, is_shard_listed
 from expunge.data.tombstones.sealing import ResultCipher, RouteCipher
 from expunge.formats import ErasureDetails, ErasureStatus, LedgerEntry, ShardResult
 
@@ -261,7 +262,7 @@ class ErasureTracker:
             # A trainer also reports the erasures that finished before a restore.
             if erasure := self.unfinished.get(result.erasure_id):
                 # A build reports after the counts are final, and may have matched a batch that they do not include.
-                if result.ensemble_id != DEFAULT_ENSEMBLE_ID and erasure.record.status.retrained_at is not None:
+                if result.ensemble_id != LISTED_ENSEMBLE_ID and erasure.record.status.retrained_at is not None:
                     continue
                 # After a restore has removed the records, the job matches none, so the restore's counts stay.
                 index = self._restored_indexes.pop((result.erasure_id, result.shard_index), None)
@@ -274,7 +275,7 @@ class ErasureTracker:
 
     def add_restored_digests(self, shard: Shard, weights_digest: bytes) -> None:
         """Complete the sealed results of a restore. The job that has just trained `shard` matched nothing to report."""
-        if not self._restored_indexes or get_ensemble_id(shard.record.index) == DEFAULT_ENSEMBLE_ID:
+        if not self._restored_indexes or is_shard_listed(shard.record.index):
             return
         for erasure in itertools.takewhile(
             lambda item: item.sequence <= shard.record.trained_sequence, shard.untrained
@@ -323,7 +324,7 @@ class ErasureTracker:
         original_sums: dict[Erasure, tuple[int, int]] = {}
         for shard, erasure in ((item, pending) for item in shards for pending in item.untrained if pending.results):
             erasure_id, index = erasure.record.status.id, shard.record.index
-            if get_ensemble_id(index) != DEFAULT_ENSEMBLE_ID:
+            if not is_shard_listed(index):
                 index = self._result_cipher.compute_pseudonym(erasure_id, index)
             if (position := self._restored_indexes.pop((erasure_id, index), None)) is None:
                 continue
@@ -539,7 +540,7 @@ class ErasureTracker:
         status, times = erasure.record.status, erasure.record.pending_times or {}
         if getattr(status, field_name) is None and field_name not in times:
             erasure.record.pending_times = times | {field_name: unix_time}
-            if field_name == "retrained_at" and not status.ensembles and _has_matches_outside_default(erasure):
+            if field_name == "retrained_at" and not status.ensembles and _has_unlisted_matches(erasure):
                 # A restore has brought these ensembles, and their records, since the acknowledgment.
                 erasure.record.status = replace(status, ensembles=self._ensembles)
             self._write_batch.save(get_erasure_key(status.id), erasure.record)
@@ -570,8 +571,8 @@ class ErasureTracker:
                 self._feed_start += MAX_FEED_LENGTH // 2
 
 
-def _has_matches_outside_default(erasure: Erasure) -> bool:
-    return any(result.matched_records for result in erasure.results if result.ensemble_id != DEFAULT_ENSEMBLE_ID)
+def _has_unlisted_matches(erasure: Erasure) -> bool:
+    return any(result.matched_records for result in erasure.results if result.ensemble_id != LISTED_ENSEMBLE_ID)
 
 
 def _compute_pending_changes(erasure: Erasure) -> dict[str, Any]:
@@ -591,7 +592,7 @@ def _sum_results(status: ErasureStatus, results: list[ShardResult]) -> tuple[int
         # An ensemble that was created after the admission never held the records, and reports their ids as unmatched.
         record_count = unmatched_count = 0
         for result in results:
-            if result.ensemble_id == DEFAULT_ENSEMBLE_ID:
+            if result.ensemble_id == LISTED_ENSEMBLE_ID:
                 record_count += result.matched_records
                 unmatched_count += result.unmatched_count
         return record_count, unmatched_count

@@ -15,7 +15,7 @@ from collections import deque
 from collections.abc import Iterable
 from dataclasses import dataclass
 
-from expunge.catalog import DEFAULT_ENSEMBLE_ID, Routes
+from expunge.catalog import Routes
 from expunge.control.erasure.tracker import MAX_INDIVIDUAL_ID_COUNT
 from expunge.control.events import AppendEntry, Caller, Command, FinishedErasuresRead, ReadFinishedErasures, SendReply
 from expunge.control.machine import ControlMachine
@@ -110,7 +110,7 @@ class ErasureAdmission:
 
     def submit_erasures(self, request: SubmitErasures, caller: Caller, unix_time: float) -> None:
         """Queue `request`, or raise ExpungeError. P1 allows a refusal only here, before anything is durable."""
-        if self._machine.shards.by_ensemble.keys() - {DEFAULT_ENSEMBLE_ID, *request.routed_ensemble_ids}:
+        if self._machine.shards.by_ensemble.keys() - request.routed_ensemble_ids:
             raise CatalogChangedError(f"an ensemble is missing from {request.routed_ensemble_ids=}")
         tombstone_count = sum(len(erasure.tombstones) for erasure in request.erasures) // TOMBSTONE_BYTES
         if self._queued_tombstone_count + tombstone_count > MAX_QUEUED_TOMBSTONES:

@@ -4,8 +4,9 @@ import math
 from collections import Counter
 from collections.abc import Collection, Iterable, Iterator
 
-from expunge.catalog import DEFAULT_ENSEMBLE_ID, Catalog, Routes, is_plug_in
+from expunge.catalog import Catalog, Routes, is_plug_in
 from expunge.control.state.entities import Shard, ShardRecord, decode_shard_indexes
+from expunge.data.tombstones.listed_shards import LISTED_ENSEMBLE_ID
 
 CATALOG_KEY = "catalog"
 
@@ -51,7 +52,7 @@ class ShardTable(Collection[Shard]):
         self._shards = {shard.record.index: shard for shards in self.by_ensemble.values() for shard in shards}
         self.promoted = self.by_ensemble[catalog.promoted_id]
 
-    def select_shards(self, default_indexes: bytes, routes: Routes, erasure_sequence: int) -> list[Shard]:
+    def select_shards(self, listed_indexes: bytes, routes: Routes, erasure_sequence: int) -> list[Shard]:
         """Return the shards that an erasure names, in the ensembles that still exist.
 
         If it has no route for an ensemble that may hold its records, it covers all shards of that ensemble.
@@ -59,7 +60,7 @@ class ShardTable(Collection[Shard]):
         selected: list[Shard] = []
         for ensemble in self.catalog.ensembles:
             shards = self.by_ensemble[ensemble.id]
-            indexes = default_indexes if ensemble.id == DEFAULT_ENSEMBLE_ID else routes.get(ensemble.id)
+            indexes = listed_indexes if ensemble.id == LISTED_ENSEMBLE_ID else routes.get(ensemble.id)
             if indexes is not None:
                 selected += [shards[index] for index in decode_shard_indexes(indexes)]
             elif erasure_sequence > ensemble.created_sequence:

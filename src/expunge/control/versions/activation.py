@@ -14,12 +14,13 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from expunge.catalog import DEFAULT_ENSEMBLE_ID, get_ensemble_id
+from expunge.catalog import get_ensemble_id
 from expunge.control.quorum.lease import NO_VERSION
 from expunge.control.state.deltas import DeltaLog, Pages, create_page_deltas, find_changed_voters
 from expunge.control.versions.announced_voters import SentAnnouncements
 from expunge.control.versions.predictors import PREDICTOR_TIMEOUT_SECONDS, PredictorRegistry, holds_version
 from expunge.formats import ObjectReference, VersionHeader, Voter, parse_shard_group
+from expunge.migrations.old_catalogs import get_promoted_id
 from expunge.protocol import PlacedNode, PollVersion, VersionUpdate
 
 # A later version replaces an offer after this time, because it may lack the model that nobody can read. The time
@@ -129,9 +130,9 @@ class VersionActivator:
 
     def _is_offer_unreadable(self, now: float) -> bool:
         """A predictor holds a version without its unpromoted ensembles, so their models do not count."""
-        catalog, keys = self._offer.header.catalog, self._predictors.list_unreadable_keys(now)
+        keys = self._predictors.list_unreadable_keys(now)
         ensemble_ids = {get_ensemble_id(parse_shard_group(key.partition("/")[0]) or 0) for key in keys}
-        return (catalog.promoted_id if catalog else DEFAULT_ENSEMBLE_ID) in ensemble_ids
+        return get_promoted_id(self._offer.header) in ensemble_ids
 
     def _offer_committed_version(self, now: float) -> None:
         if self._committed.version > self._offer.version:

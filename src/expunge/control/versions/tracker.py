@@ -25,6 +25,7 @@ from expunge.formats import (
     compress_large_page,
     get_voter_page_key,
 )
+from expunge.migrations.old_catalogs import get_catalog_revision
 
 # A version writes only the pages that it changes, and all of them must fit into one etcd transaction. The ensembles
 # therefore share the pages.
@@ -87,11 +88,10 @@ class VersionTracker:
 
     def finish_iteration(self, earlier_snapshots: Sequence[VersionSnapshot] = ()) -> None:
         """Make one new version of all the changes of this iteration."""
-        stored_revision = self.header.catalog.revision if self.header.catalog else 0
         if (
             self._replaced
             or self._threshold != self.header.threshold
-            or self._shards.catalog.revision != stored_revision
+            or self._shards.catalog.revision != get_catalog_revision(self.header)
         ):
             version = self.header.version + 1
             self.start_version(version, self._changed_pages, earlier_snapshots)

@@ -8,12 +8,12 @@ from typing import NamedTuple
 import numpy as np
 import pyarrow as pa
 
-from expunge.catalog import DEFAULT_ENSEMBLE_ID, get_ensemble_id
 from expunge.config import EnsembleConfig
 from expunge.data.kernels.columns import get_validity
 from expunge.data.kernels.siphash import hash_column
 from expunge.data.records.placement import compute_shard_indexes
 from expunge.data.tombstones.keys import compute_key_fingerprint, derive_key
+from expunge.data.tombstones.listed_shards import is_shard_listed
 from expunge.data.tombstones.runs import TombstoneRun, create_run, get_targets, group_runs_for_merging, merge_runs
 from expunge.data.tombstones.sealing import ResultCipher
 from expunge.data.tombstones.sorted_index import NOT_FOUND
@@ -96,8 +96,8 @@ def check_entries(entries: Sequence[LedgerEntry], parent_sequence: int, key: byt
 class TombstoneIndex:
     """The tombstones of all ledger entries. A tombstone's position is its number in ledger order.
 
-    Whether a record is erased depends on its hashes alone. The shard indexes in a ledger entry describe only the
-    default ensemble's layout, so they say which shard reports on a tombstone, and no lookup depends on them.
+    Whether a record is erased depends on its hashes alone. The shard indexes in a ledger entry describe only one
+    layout (`listed_shards.py`), so they say which shard reports on a tombstone, and no lookup depends on them.
 
     A sequence that is passed to a method names an entry of the chain that ends with `head`. A method that reads a
     damaged row raises UnavailableError. Threads may query at the same time.
@@ -216,13 +216,12 @@ class TombstoneIndex:
     ) -> tuple[ShardResult, ...]:
         """Return a result for each erasure in (`after_sequence`, `sequence`] that lists `shard_index`.
 
-        The ledger lists only the default ensemble's shards. Any other shard returns sealed results, for the tombstones
-        that name a user of `matches`.
+        A shard that the ledger does not list returns sealed results, for the tombstones that name a user of `matches`.
 
         `matches` lists each erased record once. A record counts for the first erasure in the ledger that names it.
         """
         word_arrays, erasure_ids = [], []
-        is_listed = get_ensemble_id(shard_index) == DEFAULT_ENSEMBLE_ID
+        is_listed = is_shard_listed(shard_index)
         matched_users = None if is_listed else self._find_matched_users(matches, sequence)
         if matched_users is not None and not len(matched_users):
             return ()

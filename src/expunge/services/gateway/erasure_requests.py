@@ -10,7 +10,7 @@ import pyarrow as pa
 from blake3 import blake3
 
 from expunge.api import MAX_ERASURE_IDS, ErasureBody, normalize_reference
-from expunge.catalog import DEFAULT_ENSEMBLE_ID, EnsembleDefinition
+from expunge.catalog import EnsembleDefinition
 from expunge.config import EnsembleConfig, IdType
 from expunge.data.records.id_columns import MIN_VECTORIZED_ROW_COUNT, find_rounded_ids, normalize_id_column
 from expunge.data.records.ids import normalize_id
@@ -23,6 +23,7 @@ from expunge.data.records.rounded_ids import (
 )
 from expunge.data.tombstones.index import compute_tombstones
 from expunge.data.tombstones.keys import derive_key
+from expunge.data.tombstones.listed_shards import LISTED_ENSEMBLE_ID
 from expunge.errors import InvalidInputError, InvariantError
 from expunge.formats import ERASURE_ID_BYTES, TOMBSTONE_BYTES
 from expunge.protocol import ErasureRequest
@@ -150,17 +151,17 @@ def _iterate_errors(
 def create_requests(
     group: list[ErasureTargets],
     key: bytes,
-    default_ensemble: EnsembleConfig,
+    listed_layout: EnsembleConfig,
     ensembles: Sequence[EnsembleDefinition] = (),
 ) -> list[ErasureRequest]:
     """Return one request for each item. Its id depends only on the set of tombstones, so a retry has the same id."""
     user_ids = [user_id for targets in group for user_id in targets.user_ids]
     record_ids = [record_id for targets in group for record_id in targets.record_ids]
-    tombstones, shard_indexes = compute_tombstones(user_ids, record_ids, key, default_ensemble)
+    tombstones, shard_indexes = compute_tombstones(user_ids, record_ids, key, listed_layout)
     routes = {
         item.id: compute_shard_indexes(pa.array(user_ids, pa.large_string()), item.specification.ensemble)
         for item in ensembles
-        if item.id != DEFAULT_ENSEMBLE_ID
+        if item.id != LISTED_ENSEMBLE_ID
     }
     id_key = derive_key(key, "erasure id", 32)
     requests, start, now = [], 0, time.monotonic()

@@ -7,9 +7,10 @@ from datetime import UTC, datetime
 import pyarrow as pa
 
 from expunge import protocol
-from expunge.catalog import DEFAULT_ENSEMBLE_ID, get_ensemble_id, get_layouts, get_local_index
+from expunge.catalog import get_ensemble_id, get_layouts, get_local_index
 from expunge.data.records.placement import compute_shard_indexes
 from expunge.data.tombstones.index import TombstoneIndex, compute_user_hashes
+from expunge.data.tombstones.listed_shards import LISTED_ENSEMBLE_ID
 from expunge.errors import NotFoundError, UnavailableError
 from expunge.formats import ErasureDetails, VoterRecord
 from expunge.privacy.bodies import BaseReceipt, ErasureReceipt, Receipt, SignedReceipt, VersionCheck
@@ -102,11 +103,11 @@ class ReceiptIssuer:
     async def _find_oldest_voter(self, user_id: str, voters: Mapping[int, VoterRecord]) -> int:
         """Return the shard with the lowest erasure sequence among the `voters` that can hold the user, or else -1.
 
-        The layout of a deleted ensemble is no longer known, so any of its shards can.
+        The layout of a deleted ensemble is known only if the ledger lists its shards. Otherwise any of them can.
         """
         column = pa.array([user_id], pa.large_string())
         layouts = {
-            DEFAULT_ENSEMBLE_ID: self._context.ensemble,
+            LISTED_ENSEMBLE_ID: self._context.ensemble,
             **get_layouts((await self._context.fetch_catalog()).ensembles),
         }
         local_indexes = {key: int(compute_shard_indexes(column, layout)[0]) for key, layout in layouts.items()}

@@ -13,10 +13,10 @@ class CommittedVersion:
     """A page that did not change is the same object as in the preceding version."""
 
     version: int
+    catalog: Catalog
     page_versions: dict[int, int] = field(default_factory=dict)
     pages: dict[int, VoterPage] = field(default_factory=dict)
     threshold: float | None = None
-    catalog: Catalog | None = None
 
     def find_changes(self, earlier: "CommittedVersion") -> dict[int, Voter | None]:
         """Return the voters that differ from those of `earlier`, by shard index. None is a dropped shard."""

@@ -14,7 +14,7 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from expunge.catalog import DEFAULT_ENSEMBLE_ID, EnsembleDefinition, get_local_index, is_plug_in
+from expunge.catalog import Catalog, EnsembleDefinition, get_local_index, is_plug_in
 from expunge.config import TrainingSpecification
 from expunge.control.quorum.lease import NO_VERSION
 from expunge.errors import ExpungeError, InvalidInputError, UnavailableError, UnreadableModelsError
@@ -103,6 +103,7 @@ class EnsembleLoader:
     def __init__(
         self,
         definition: EnsembleDefinition,
+        catalog: Catalog,
         resources: LoaderResources,
         get_target_version: Callable[[], int],
         report_version: Callable[[int, CommittedVersion, ServedEnsemble], None],
@@ -129,7 +130,7 @@ class EnsembleLoader:
         self._ensembles: ResultCache[ShardVoters, ServedEnsemble] = ResultCache(
             MAX_CACHED_ENSEMBLE_COUNT, MAX_CONCURRENT_LOAD_COUNT, ByteLimit(MAX_CACHED_SUM_BYTES, _get_sum_bytes)
         )
-        self._latest = CommittedVersion(NO_VERSION)
+        self._latest = CommittedVersion(NO_VERSION, catalog)
         self._latest_voters: ShardVoters = frozenset()
         # The highest version that was loaded, and the highest whose load has succeeded or failed.
         self._loaded_version = self._ended_version = NO_VERSION
@@ -144,16 +145,10 @@ class EnsembleLoader:
         # None until the model is loaded, and after `close`.
         self._loader: ModelLoader | SumLoader | None = None
         self._monitor: PlugInMonitor | None = None
-        self._preparation: asyncio.Task[None] | None = None
-        if definition.id == DEFAULT_ENSEMBLE_ID and not is_plug_in(definition.specification):
-            # The process has compiled its kernels at its start.
-            self._loader = self._create_loader(load_ensemble_model(definition, resources.identity))
-        else:
-            self._preparation = resources.tasks.create_task(self._prepare_model())
+        self._preparation = resources.tasks.create_task(self._prepare_model())
 
     def close(self) -> None:
-        if self._preparation is not None:
-            self._preparation.cancel()
+        self._preparation.cancel()
         if self._loader is not None:
             self._loader.close()
         self._loader = None
@@ -217,8 +212,7 @@ class EnsembleLoader:
         retry_seconds = MODEL_RETRY_SECONDS
         while self._loader is None:
             try:
-                if catalog := self._latest.catalog:
-                    await try_unpromoted_plug_in(self._definition, catalog)
+                await try_unpromoted_plug_in(self._definition, self._latest.catalog)
                 loader, self._monitor = await asyncio.to_thread(load_model)
                 if self._monitor and (pin_error := await self._monitor.wait_for_pin(lambda: self._definition)):
                     raise InvalidInputError(pin_error)

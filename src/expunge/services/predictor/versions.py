@@ -19,6 +19,7 @@ from expunge.config import Config
 from expunge.control.quorum.lease import MAX_INACTIVE_VERSION_COUNT, NO_VERSION, Lease
 from expunge.control.versions.announced_voters import ReceivedAnnouncement
 from expunge.formats import VersionHeader, VoterPage
+from expunge.migrations.old_catalogs import add_missing_catalog
 from expunge.models.ensemble import ServedEnsemble
 from expunge.protocol import VersionUpdate
 from expunge.services.predictor.committed_versions import CommittedVersion
@@ -37,8 +38,9 @@ class LoadedEnsemble(NamedTuple):
 
 class VersionLoader:
     def __init__(self, config: Config, lease: Lease, resources: LoaderResources) -> None:
+        self._specification = config.get_specification()
         # These two are those of the applied version.
-        self.catalog = self._default_catalog = create_default_catalog(config.get_specification())
+        self.catalog = create_default_catalog(self._specification)
         self.promoted: LoadedEnsemble | None = None
         self.announcement = ReceivedAnnouncement()
         # Called when a value of the predictor's polls or rounds may have changed, such as the confirmed version.
@@ -50,7 +52,7 @@ class VersionLoader:
         self._default_threshold = config.serving.threshold
         self._lease = lease
         self._resources = resources
-        self._latest = CommittedVersion(NO_VERSION)
+        self._latest = CommittedVersion(NO_VERSION, self.catalog)
         self._pinned_versions: list[int] = []
         # The pins of lower versions are revoked.
         self._min_pinned_version = NO_VERSION
@@ -138,17 +140,18 @@ class VersionLoader:
         if any(index not in pages for index in changed_indexes):
             return False
         all_pages = self._latest.pages | {index: pages[index] for index in changed_indexes}
+        catalog = add_missing_catalog(header.catalog, self._specification)
         version = CommittedVersion(
-            header.version, dict(enumerate(header.page_versions)), all_pages, header.threshold, header.catalog
+            header.version, catalog, dict(enumerate(header.page_versions)), all_pages, header.threshold
         )
         if not is_skipped:
             self._latest = version
-        catalog = header.catalog or self._default_catalog
         # The promoted ensemble starts first, because acknowledgments wait for it.
         for definition in sorted(catalog.ensembles, key=lambda item: item.id != catalog.promoted_id):
             if definition.id not in self._loaders:
                 self._loaders[definition.id] = EnsembleLoader(
                     definition,
+                    catalog,
                     self._resources,
                     self._lease.get_target_version,
                     self._record_load,
@@ -170,7 +173,7 @@ class VersionLoader:
             loader.release_unused_models()
 
     def _record_load(self, ensemble_id: int, version: CommittedVersion, ensemble: ServedEnsemble) -> None:
-        catalog, previous = version.catalog or self._default_catalog, self._loaded.get(ensemble_id)
+        catalog, previous = version.catalog, self._loaded.get(ensemble_id)
         definition = catalog.find_ensemble(ensemble_id)
         # A closed or replaced loader may still finish a load.
         is_outdated = ensemble_id not in self._loaders or (previous and version.version <= previous.served.version)
@@ -217,7 +220,7 @@ class VersionLoader:
 
     def _close_deleted_ensembles(self) -> None:
         """A later version may have created an ensemble that the applied one lacks, or restored a deleted one."""
-        catalogs = (self.catalog, self._latest.catalog or self._default_catalog)
+        catalogs = (self.catalog, self._latest.catalog)
         for ensemble_id in list(self._loaders):
             if not self._unapplied.get(ensemble_id) and not any(item.find_ensemble(ensemble_id) for item in catalogs):
                 self._loaders.pop(ensemble_id).close()

@@ -11,7 +11,7 @@ from collections import defaultdict, deque
 from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 
-from expunge.catalog import DEFAULT_ENSEMBLE_ID, EnsembleDefinition, create_default_catalog, is_plug_in
+from expunge.catalog import EnsembleDefinition, create_default_catalog, is_plug_in
 from expunge.config import ProcessSettings
 from expunge.control.state.deltas import compute_nodes_digest
 from expunge.data.tombstones.index import TombstoneIndex
@@ -101,7 +101,7 @@ class Trainer:
         self._local_objects = local_objects
         self._prefetcher = prefetcher
         self._id = f"{settings.node.name}/{settings.process_index}/{secrets.token_hex(8)}"
-        self._default_ensemble = create_default_catalog(settings.config.get_specification()).get_ensemble(None)
+        self._configured_ensemble = create_default_catalog(settings.config.get_specification()).get_ensemble(None)
         self._identity = create_identity(settings)
         self._slot = Slot(settings)
         # By ensemble id: the built-in models, the plug-ins' processes, and the running conformance checks.
@@ -110,8 +110,6 @@ class Trainer:
         self._runners: dict[int, PlugInRunner] = {}
         self._checks: dict[int, asyncio.Task[None]] = {}
         self._stop = asyncio.Event()
-        if not is_plug_in(self._default_ensemble.specification):  # `run_trainer` has loaded its kernels.
-            self._models[DEFAULT_ENSEMBLE_ID] = load_ensemble_model(self._default_ensemble, self._identity)
         self._batch_indexes = BatchIndexCache()
         # Rewrites have their own thread, so that purging never waits for a long retrain.
         self._training_executor = ThreadPoolExecutor(1 + MAX_ENDING_JOBS, "training")
@@ -186,8 +184,10 @@ class Trainer:
     def _update_plug_ins(self, assignment: JobAssignment, tasks: asyncio.TaskGroup) -> None:
         for ensemble_id in self._runners.keys() - assignment.plug_in_ensemble_ids:
             self._runners.pop(ensemble_id).close()
-        if DEFAULT_ENSEMBLE_ID in assignment.plug_in_ensemble_ids and self._slot.is_sufficient(self._default_ensemble):
-            self._get_runner(self._default_ensemble)  # Its first job need not wait for the start.
+        # An assignment has only ids. The trainer knows this definition before a job, which need not wait for the start.
+        configured = self._configured_ensemble
+        if configured.id in assignment.plug_in_ensemble_ids and self._slot.is_sufficient(configured):
+            self._get_runner(configured)
         ensemble = assignment.unchecked_ensemble
         for ensemble_id in self._checks.keys() - {ensemble.id if ensemble else None}:
             self._checks.pop(ensemble_id).cancel()
