@@ -2,7 +2,7 @@
 
 import heapq
 import math
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
@@ -31,10 +31,11 @@ class SimulatedShard:
     has_unread_records: bool = False
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(slots=True)
 class RunningJob:
     job: protocol.Job
     trainer_id: str
+    # Infinite while it waits in its trainer's pipeline.
     start_time: float
 
 
@@ -48,8 +49,8 @@ class SimulatedTrainers:
         self._slice_time_factor = 1 + record_count * RECORD_OVERHEAD_SECONDS / workload.training_seconds
         self._finish_times: list[tuple[float, int]] = []
         self._last_attempt_id = 0
-        # By trainer id, when its last pipelined job stops computing.
-        self._pipeline_times: dict[str, float] = {}
+        # By trainer id and attempt id, the durations of its pipelined jobs. Only the first one computes.
+        self._pipelines: defaultdict[str, dict[int, float]] = defaultdict(dict)
         self.shards = [SimulatedShard(self._slice_count) for _ in population.shard_costs]
         trainer_ids = map(str, range(population.layout.slot_count))
         self.polls = {trainer_id: protocol.PollJobs(trainer_id, "node", []) for trainer_id in trainer_ids}
@@ -80,7 +81,9 @@ class SimulatedTrainers:
     def finish_jobs(self, machine: ControlMachine, now: float) -> Iterator[protocol.FinishShardJob]:
         """Yield the reports of the jobs that have finished by `now`."""
         while self.get_next_finish_time() <= now:
-            running = self.running_jobs.pop(heapq.heappop(self._finish_times)[1])
+            finish_time, attempt_id = heapq.heappop(self._finish_times)
+            # The overheads of pipelined jobs overlap.
+            running = self._remove_job(attempt_id, finish_time - JOB_OVERHEAD_SECONDS)
             job, snapshot = running.job, running.job.snapshot
             if job.kind == "rewrite":
                 yield protocol.FinishShardJob(
@@ -112,12 +115,12 @@ class SimulatedTrainers:
         for attempt_id in range(self._last_attempt_id + 1, machine.header.reserved_attempt_id + 1):
             attempt = open_shards[attempt_id].attempt if attempt_id in open_shards else None
             if attempt is not None and attempt.trainer_id in self.polls:
-                self.running_jobs[attempt_id] = RunningJob(attempt.job, attempt.trainer_id, machine.now)
-                finish_time = machine.now + self._start_job(attempt.job)
-                if attempt.job.is_pipelined:  # A trainer computes these one at a time, and overlaps their overheads.
-                    finish_time += max(0, self._pipeline_times.get(attempt.trainer_id, 0) - machine.now)
-                    self._pipeline_times[attempt.trainer_id] = finish_time - JOB_OVERHEAD_SECONDS
-                heapq.heappush(self._finish_times, (finish_time, attempt_id))
+                self.running_jobs[attempt_id] = RunningJob(attempt.job, attempt.trainer_id, math.inf)
+                job_seconds, pipeline = self._start_job(attempt.job), self._pipelines[attempt.trainer_id]
+                if not attempt.job.is_pipelined or not pipeline:
+                    self._schedule_finish(attempt_id, machine.now, job_seconds)
+                if attempt.job.is_pipelined:
+                    pipeline[attempt_id] = job_seconds
         self._last_attempt_id = machine.header.reserved_attempt_id
 
     def kill_trainer(self, trainer_id: str, now: float) -> None:
@@ -142,7 +145,7 @@ class SimulatedTrainers:
 
     def _cancel_job(self, attempt_id: int, now: float) -> None:
         """The next job resumes from the last slice that this one finished."""
-        running = self.running_jobs.pop(attempt_id)
+        running = self._remove_job(attempt_id, now)
         if running.job.kind == "train":
             self.cancelled_job_count += 1
             shard_index = running.job.snapshot.shard_index
@@ -150,6 +153,19 @@ class SimulatedTrainers:
             trained_count = int(training_seconds / self._get_slice_seconds(shard_index))
             shard = self.shards[shard_index]
             shard.valid_slice_count = min(shard.valid_slice_count + trained_count, self._slice_count - 1)
+
+    def _schedule_finish(self, attempt_id: int, start_time: float, job_seconds: float) -> None:
+        self.running_jobs[attempt_id].start_time = start_time
+        heapq.heappush(self._finish_times, (start_time + job_seconds, attempt_id))
+
+    def _remove_job(self, attempt_id: int, next_start_time: float) -> RunningJob:
+        """If the job was the first of a pipeline, the next one starts at `next_start_time`."""
+        running = self.running_jobs.pop(attempt_id)
+        pipeline = self._pipelines[running.trainer_id]
+        if pipeline.pop(attempt_id, None) is not None and pipeline and running.start_time < math.inf:
+            next_attempt_id, job_seconds = next(iter(pipeline.items()))
+            self._schedule_finish(next_attempt_id, next_start_time, job_seconds)
+        return running
 
     def _get_slice_seconds(self, shard_index: int) -> float:
         return (
