@@ -5,7 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from expunge.catalog import Catalog
-from expunge.control.state.entities import HEADER_KEY
+from expunge.control.state.entities import BATCH_PREFIX, HEADER_KEY, BatchRecord
 from expunge.control.state.shard_table import CATALOG_KEY
 from expunge.errors import InvariantError, RolledBackError
 from expunge.format_versions import CONTROL_STATE_FORMAT
@@ -28,6 +28,18 @@ def finish_all_jobs(driver):
             rewritten_indexes += [job.snapshot.shard_index for job in jobs if job.kind == "rewrite"]
             driver.run_iteration(*map(driver.create_result, jobs))
     return sorted(rewritten_indexes)
+
+
+def test_batch_with_an_unsealed_route_is_trained():
+    driver = ControlDriver()
+    driver.ingest_batch([5])
+    (key,) = (key for key in driver.stored if key.startswith(BATCH_PREFIX))
+    record = msgspec.msgpack.decode(driver.stored[key], type=BatchRecord)
+    assert record.unsealed_route == b""
+    driver.stored[key] = msgspec.msgpack.encode(replace(record, unsealed_route=b"\5\0", sealed_routes=b""))
+    driver.replace_leader()
+    driver.advance_time(5)
+    assert [(job.snapshot.shard_index, job.snapshot.batches) for job in driver.list_jobs()] == [(5, [record.batch])]
 
 
 def test_controller_cannot_lead_a_cluster_of_a_later_release():
@@ -79,6 +91,18 @@ def test_first_leader_stores_the_founding_catalog():
     driver.replace_leader()
     assert driver.stored[CATALOG_KEY] == expected_value
     assert msgspec.msgpack.decode(expected_value, type=Catalog) == driver.machine.versions.header.catalog
+
+
+def test_batch_with_an_unsealed_route_is_trained():
+    driver = ControlDriver()
+    driver.ingest_batch([5])
+    (key,) = (key for key in driver.stored if key.startswith(BATCH_PREFIX))
+    record = msgspec.msgpack.decode(driver.stored[key], type=BatchRecord)
+    assert record.unsealed_route == b""
+    driver.stored[key] = msgspec.msgpack.encode(replace(record, unsealed_route=b"\5\0", sealed_routes=b""))
+    driver.replace_leader()
+    driver.advance_time(5)
+    assert [(job.snapshot.shard_index, job.snapshot.batches) for job in driver.list_jobs()] == [(5, [record.batch])]
 
 
 def test_controller_cannot_lead_the_founding_catalog_of_another_specification():
