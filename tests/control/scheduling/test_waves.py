@@ -117,6 +117,15 @@ def test_second_wave_shares_the_retrains_that_have_not_started(second_start_time
     simulation.run_until_recovered(second_start_time + RETRAIN_SECONDS + 1.1 * WORK_SECONDS)
 
 
+def test_cancelled_jobs_do_not_delay_a_simulated_trainers_pipeline():
+    training_seconds = 0.1 * LAYOUT.shard_count
+    population = create_population(training_seconds=training_seconds, wave_seconds=0.5, wave_size=1000)
+    simulation = Simulation(population, population.create_wave("uniform", request_count=50))
+    simulation.run_until_recovered(60)
+    assert simulation.trainers.cancelled_job_count > LAYOUT.shard_count
+    assert simulation.now < 2 * training_seconds / LAYOUT.slot_count
+
+
 def test_dead_trainers_job_resumes_from_its_checkpoints():
     population = create_population("id_block")
     simulation = CheckedSimulation(population, population.create_wave("adjacent"))
