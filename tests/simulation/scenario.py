@@ -31,7 +31,7 @@ ROLLBACK_PROBABILITY = 0.1
 # Smaller limits make a short run reach expiry, several voter pages, compactions and commits in several parts.
 SCALED_CONSTANTS = [
     *((job_class, "due_seconds", min(2, job_class.due_seconds)) for job_class in job_classes.JOB_CLASSES),
-    (job_classes, "MAX_BUILD_PURGE_DELAY_SECONDS", 3),
+    (job_classes, "get_build_delay_seconds", lambda shard: 0 if shard.is_built else 3),
     (ensembles, "MAX_LAGGING_BATCHES", 20),
     (ingest, "ATTEMPT_TIMEOUT_SECONDS", 5),
     (purge, "PIN_TIMEOUT_SECONDS", 5),

@@ -9,8 +9,8 @@ In order of priority:
    retrained anyway drops no shard, and steady erasures drop few.
 5. Retrain once for all pending erasures of a shard. New data and purging keep a share of the slots.
 
-`scheduling/` applies them, and has the table of job classes. journal/decisions/scheduling.md has the measurements
-behind the constants.
+`scheduling/` applies them, and has the table of job classes. journal/decisions/scheduler-constants.md lists the
+constants and their measurements.
 """
 
 import functools
@@ -29,43 +29,32 @@ from expunge.protocol import JobKind
 MAX_DEADLINE_MARGIN_SECONDS = 60
 # The grantors' countdown ends this share of the margin before the deadline, which allows for a leader's clock offset.
 COUNTDOWN_MARGIN_SHARE = 1 / 8
-# A wave is not fenced if its retrains should end within this time, unless it has already waited for the second time.
-MIN_FENCE_GAIN_SECONDS = 2
-MAX_FENCE_DELAY_SECONDS = 10
 # This share of the shards that may be dropped is kept for individual erasures.
 INDIVIDUAL_RESERVE_SHARE = 0.25
 # Steady erasures are fenced only while this share of the non-empty shards votes. The others wait for their retrains.
 STEADY_VOTING_SHARE = 0.975
 
 # Versions
-# The least time between two groups of models, and between two groups of fences for steady erasures. Each costs the
-# leader several messages to every node, so the time grows with their number.
-MIN_VERSION_INTERVAL_SECONDS = 0.1
+# Each node adds this to the least time between two groups of models, and between two groups of fences for steady
+# erasures, because each group costs the leader several messages to every node.
 VERSION_INTERVAL_SECONDS_PER_NODE = 0.001
 
 # Waiting
 # Other work yields to erasures for this long.
 MAX_YIELD_SECONDS = 15
-# The longest wait for work that nobody waits for, or that would be repeated: a purge behind a wave of short jobs, or
-# training during a bulk import.
+# The longest wait where ending it would repeat work: a purge behind a build or a wave of short jobs, training during a
+# bulk import, and a job that makes no progress.
 MAX_DELAY_SECONDS = 300
 # The requests of one wave or one bulk import arrive within this time of each other.
 BURST_GAP_SECONDS = 1
-# A wave restarts a job within this share of a retrain from nothing after the oldest pending erasure.
-WAVE_RESTART_SHARE = 1 / 3
-# After a restart in a wave, the next job waits for more erasures for this share of a retrain from nothing.
-RESTART_DELAY_SHARE = 1 / 128
-# A job without progress for this long, and for two retrains from nothing, is assumed to hang.
-MIN_JOB_TIMEOUT_SECONDS = 300
 
 # Costs
 # The fixed cost of a job in its slot, and the time until the leader has seen a trivial job start and end.
 JOB_OVERHEAD_SECONDS = 0.04
 DISPATCH_SECONDS = 0.2
-# A job up to this long may be repeated: on another node if it is late, or for an individual erasure.
+# A job up to this long is cheap to wait for in place of a fence, and to repeat: on another node if it is late, or for a
+# new erasure.
 MAX_SHORT_JOB_SECONDS = 5
-# A trainer gets as many jobs at once as it can hold only for shards up to this size.
-MAX_PIPELINED_RECORDS = 5000
 # Reading a record from another node takes about this long.
 REMOTE_READ_SECONDS_PER_RECORD = 2e-6
 # The tolerance of an expected value: a job is late, and ingest jobs catch up, by this factor.
@@ -191,9 +180,7 @@ def is_restart_allowed(shard: Shard, job_sequence: int, now: float) -> bool:
     """Return whether erasures above `job_sequence` may still keep the shard's job from returning it to the vote."""
     if shard.untrained[0].sequence > job_sequence:
         return True  # The job serves no erasure.
-    share = WAVE_RESTART_SHARE if shard.is_in_wave else 1
-    restart_seconds = max(BURST_GAP_SECONDS, share * shard.full_training_seconds)
-    is_in_window = now - shard.untrained[0].received_time <= restart_seconds
+    is_in_window = now - shard.untrained[0].received_time <= max(BURST_GAP_SECONDS, shard.full_training_seconds)
     return is_in_window or _has_new_individual_erasure(shard, job_sequence, now)
 
 
@@ -209,7 +196,7 @@ def _has_new_individual_erasure(shard: Shard, job_sequence: int, now: float) -> 
 
 
 def _get_first_job_timeout_seconds(shard: Shard) -> float:
-    return max(MIN_JOB_TIMEOUT_SECONDS, 2 * shard.full_training_seconds)
+    return max(MAX_DELAY_SECONDS, 2 * shard.full_training_seconds)
 
 
 def get_job_timeout_seconds(shard: Shard, kind: JobKind) -> float:
@@ -223,7 +210,9 @@ def get_overcommitted_job_timeout_seconds(config: Config, shard: Shard) -> float
 
 
 def get_restart_delay_seconds(shard: Shard) -> float:
-    return 0 if shard.untrained[-1].is_individual else RESTART_DELAY_SHARE * shard.full_training_seconds
+    """After a wave has restarted a long job, the next one waits for the wave's next request."""
+    is_short = shard.full_training_seconds <= MAX_SHORT_JOB_SECONDS
+    return 0 if is_short or shard.untrained[-1].is_individual else BURST_GAP_SECONDS
 
 
 # Fences
@@ -263,9 +252,10 @@ def compute_minimum_voter_counts(config: Config, nonempty_count: int) -> tuple[i
 def is_swap_imminent(age_seconds: float, remaining_seconds: float) -> bool:
     """Return whether clean models should enforce an erasure of `age_seconds` about as soon as fences would.
 
-    `remaining_seconds` is an estimate that knows nothing of failing jobs, so it is trusted only for a bounded time.
+    `remaining_seconds` is an estimate that knows nothing of failing jobs. So it is trusted only for two short jobs: the
+    one that was running when the erasure arrived, and the erasure's own.
     """
-    return remaining_seconds < MIN_FENCE_GAIN_SECONDS and age_seconds < MAX_FENCE_DELAY_SECONDS
+    return remaining_seconds < MAX_SHORT_JOB_SECONDS and age_seconds < 2 * MAX_SHORT_JOB_SECONDS
 
 
 def select_early_fences(erasure: Erasure, max_count: int) -> list[Fence]:
@@ -305,7 +295,7 @@ def is_bound_by_reads(shard: Shard) -> bool:
 
 def is_shorter_than_dispatch(shard: Shard) -> bool:
     """Return whether retraining the shard takes less time than the commits that assign its trainer the next job."""
-    is_small = 0 < shard.record.record_count <= MAX_PIPELINED_RECORDS
+    is_small = shard.record.record_count > 0 and not is_bound_by_reads(shard)
     return is_small and 0 < shard.full_training_seconds <= JOB_OVERHEAD_SECONDS
 
 

@@ -20,7 +20,7 @@ from expunge.control.ingest import IngestTracker
 from expunge.control.nodes.attempt_index import list_earlier_attempts
 from expunge.control.nodes.trainers import TRAINER_TIMEOUT_SECONDS, Trainer, TrainerPool
 from expunge.control.scheduler import (
-    MIN_JOB_TIMEOUT_SECONDS,
+    MAX_DELAY_SECONDS,
     get_job_timeout_seconds,
     get_restart_delay_seconds,
     get_train_attempt,
@@ -481,7 +481,7 @@ class ShardTransitions:
 
     def fail_hung_jobs(self, now: float) -> None:
         """P7: a trainer whose job thread hangs keeps polling, so its silence cannot end the attempt."""
-        for attempt, shard in list_earlier_attempts(self._trainers.attempts.running, now - MIN_JOB_TIMEOUT_SECONDS):
+        for attempt, shard in list_earlier_attempts(self._trainers.attempts.running, now - MAX_DELAY_SECONDS):
             self.fail_job_if_hung(shard, attempt, get_job_timeout_seconds(shard, attempt.job.kind), now)
 
     def fail_job_if_hung(self, shard: Shard, attempt: Attempt, timeout_seconds: float, now: float) -> None:

@@ -92,7 +92,7 @@ def test_jobs_avoid_the_node_of_a_hung_job():
     driver = ControlDriver(trainer_count=36, node_count=3)
     driver.erase(0)
     node_name = driver.node_names[driver.machine.shards[0].attempt.trainer_id]
-    driver.advance_time(scheduler.MIN_JOB_TIMEOUT_SECONDS + 1)
+    driver.advance_time(scheduler.MAX_DELAY_SECONDS + 1)
     driver.erase(*range(8))
     driver.advance_time(2)
     assert node_name not in {driver.node_names[shard.attempt.trainer_id] for shard in driver.machine.shards}

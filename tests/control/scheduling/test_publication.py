@@ -2,7 +2,6 @@
 
 import pytest
 
-from expunge.control import scheduler
 from expunge.control.scheduling import publication
 from tests.support.control import TICK_SECONDS, ControlDriver
 
@@ -71,7 +70,7 @@ def test_models_that_finish_within_one_interval_become_one_version():
     for shard_index in (1, 2, 3):
         finish_job(driver, shard_index)
         assert (predictor.load_models(), get_version(driver)) == (0, version)
-    driver.advance_time(scheduler.MIN_VERSION_INTERVAL_SECONDS + 0.01)
+    driver.advance_time(driver.machine.dispatcher.conditions.version_interval_seconds + 0.01)
     assert get_version(driver) == version
     assert (predictor.load_models(), get_version(driver)) == (3, version + 1)
 

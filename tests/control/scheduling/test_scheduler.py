@@ -45,7 +45,7 @@ def test_deadline_fences_every_shard_whatever_the_floor(deadline_seconds, fence_
 
 
 def test_deadline_keeps_the_jobs_that_already_serve_the_erasure():
-    driver = ControlDriver(deadline_seconds=40)
+    driver = ControlDriver(deadline_seconds=40, training_seconds=10)
     erase_in_bulk(driver, *range(8))
     jobs = driver.list_jobs()
     driver.advance_time(20)
@@ -106,8 +106,8 @@ def test_floor_ignores_empty_shards():
 # Rule 3: restart or finish
 
 
-def test_wave_restarts_a_job_only_within_a_third_of_a_retrain():
-    driver = ControlDriver()
+def test_wave_restarts_a_job_only_within_one_retrain():
+    driver = ControlDriver(training_seconds=10)
     erase_in_bulk(driver, 3)
     driver.advance_time(9)
     early_id = erase_in_bulk(driver, 3)
@@ -118,7 +118,7 @@ def test_wave_restarts_a_job_only_within_a_third_of_a_retrain():
     assert (driver.list_jobs(), job.snapshot.erasure_sequence, driver.get_state(late_id)) == ([job], 2, "queued")
 
 
-def test_individual_erasures_restart_a_job_for_longer_but_not_for_ever():
+def test_individual_erasures_restart_a_job_only_within_one_retrain():
     driver = ControlDriver()
     driver.erase(3)
     driver.advance_time(29)
@@ -130,7 +130,7 @@ def test_individual_erasures_restart_a_job_for_longer_but_not_for_ever():
 
 
 def test_shard_that_returns_to_a_backlog_votes_while_it_retrains():
-    driver = ControlDriver()
+    driver = ControlDriver(training_seconds=10)
     erase_in_bulk(driver, 3)
     driver.advance_time(11)
     late_id = erase_in_bulk(driver, 3)
@@ -403,7 +403,7 @@ def test_failed_job_is_retried_after_a_delay():
 def test_job_without_progress_moves_to_another_trainer_with_a_doubled_timeout():
     driver = ControlDriver()
     driver.erase(3)
-    shard, timeout_seconds = driver.machine.shards[3], scheduler.MIN_JOB_TIMEOUT_SECONDS
+    shard, timeout_seconds = driver.machine.shards[3], scheduler.MAX_DELAY_SECONDS
     first_attempt = shard.attempt
     driver.advance_time(timeout_seconds - 1)
     driver.run_iteration(protocol.CommitCheckpoints(first_attempt.job.attempt_id, shard.record.manifest))

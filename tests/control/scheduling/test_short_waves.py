@@ -30,7 +30,7 @@ def test_wave_whose_last_jobs_do_not_end_is_fenced_after_a_bounded_time(driver):
     while len(driver.machine.erasures.untrained_shards) > 4:
         driver.finish_jobs()
     assert driver.get_state(erasure_id) == "queued"
-    driver.advance_time(scheduler.MAX_FENCE_DELAY_SECONDS)
+    driver.advance_time(2 * scheduler.MAX_SHORT_JOB_SECONDS)
     assert driver.get_state(erasure_id) == "acknowledged"
 
 

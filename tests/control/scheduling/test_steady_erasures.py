@@ -36,7 +36,7 @@ def test_steady_erasures_are_purged_in_seconds_and_keep_the_vote(slot_count, max
     voter_counts = [count for _, count in simulation.voter_changes[first_index - 1 :]]
     assert min(voter_counts) >= scheduler.STEADY_VOTING_SHARE * SHARD_COUNT
     assert max(*simulation.individual.purge_seconds, get_purge_age_seconds(simulation)) < max_purge_seconds
-    assert max(simulation.individual.acknowledgment_seconds) < scheduler.MAX_FENCE_DELAY_SECONDS
+    assert max(simulation.individual.acknowledgment_seconds) < 2 * scheduler.MAX_SHORT_JOB_SECONDS
     job_counts = simulation.machine.dispatcher.started_job_counts
     assert job_counts["wave rewrite"] < SHARD_COUNT * (60 / scheduler.MAX_YIELD_SECONDS + 1)
 

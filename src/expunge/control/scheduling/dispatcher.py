@@ -195,9 +195,8 @@ class Dispatcher:
         counts = (max_count / scheduler.SLACK_FACTOR**2, max_count)
         self._ingest_jobs_per_second = float(np.interp(conditions.batch_count, counts, (min_rate, job_rate)))
         conditions.node_count = self._trainers.count_nodes()
-        conditions.version_interval_seconds = max(
-            scheduler.MIN_VERSION_INTERVAL_SECONDS,
-            scheduler.VERSION_INTERVAL_SECONDS_PER_NODE * conditions.node_count,
+        conditions.version_interval_seconds = (
+            RECONCILE_INTERVAL_SECONDS + scheduler.VERSION_INTERVAL_SECONDS_PER_NODE * conditions.node_count
         )
         conditions.unpromoted_schedule = scheduler.create_ingest_schedule(len(self._shards) - len(promoted))
         margin_seconds = scheduler.get_margin_seconds(self._config.erasure.deadline_seconds)

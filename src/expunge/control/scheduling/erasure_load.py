@@ -88,12 +88,13 @@ class ErasureLoad:
 
         The age of the oldest erasure ends the hold, and only a retrain of all its shards allows the next one (P7).
         """
-        max_seconds = min(scheduler.MAX_FENCE_DELAY_SECONDS, scheduler.get_margin_seconds(deadline_seconds) / 2)
+        age_seconds = self._erasures.unretrained.get_oldest_seconds(self._conditions.now)
         return (
             queued_id_count >= shard_count
             and bool(self._conditions.wave_shards)
             and self._are_retrains_short()
-            and self._erasures.unretrained.get_oldest_seconds(self._conditions.now) < max_seconds
+            and scheduler.is_swap_imminent(age_seconds, 0)
+            and age_seconds < scheduler.get_margin_seconds(deadline_seconds) / 2
         )
 
     def _are_retrains_short(self) -> bool:

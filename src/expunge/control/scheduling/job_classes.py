@@ -17,8 +17,6 @@ from expunge.control.ingest import MAX_UNCOMPACTED_BATCHES
 from expunge.control.state.entities import Shard
 from expunge.protocol import JobKind
 
-# A purge waits this long for a build. Cleaning its shards for each erasure would rewrite their segments many times.
-MAX_BUILD_PURGE_DELAY_SECONDS = 120
 # After a failed train job of a crashing shard, no such shard trains for this long.
 CRASH_RETRY_SECONDS = 30
 
@@ -43,7 +41,7 @@ class ClusterConditions:
     are_retrains_held: bool = False
     waiting_retrain_count: int = 0
     node_count: int = 0
-    version_interval_seconds: float = scheduler.MIN_VERSION_INTERVAL_SECONDS
+    version_interval_seconds: float = 0
     # The next fences of steady erasures are committed at this time, together with the next group of models.
     steady_version_time: float = -math.inf
     # The rate limit makes the time between a shard's ingest jobs this many times the interval of its schedule.
@@ -122,8 +120,13 @@ def _get_compaction_time(shard: Shard, conditions: ClusterConditions) -> float:
     return batch.commit_time + max(
         interval_seconds + 2 * scheduler.MIN_INGEST_INTERVAL_SECONDS,
         scheduler.MAX_YIELD_SECONDS if conditions.is_wave_running or shard.untrained else 0,
-        0 if shard.is_built or shard.record.has_failed_training else MAX_BUILD_PURGE_DELAY_SECONDS,
+        0 if shard.record.has_failed_training else get_build_delay_seconds(shard),
     )
+
+
+def get_build_delay_seconds(shard: Shard) -> float:
+    """A purge waits for a build, because cleaning its shards for each erasure would rewrite them many times."""
+    return 0 if shard.is_built else scheduler.MAX_DELAY_SECONDS
 
 
 def _is_wave_purge(shard: Shard) -> bool:
@@ -222,7 +225,7 @@ def _get_unpromoted_training_time(shard: Shard, conditions: ClusterConditions) -
         return math.inf
     # Each batch of a copy job invalidates most checkpoints, so a build trains once all have been committed.
     if not shard.is_built and conditions.pending_copy_counts[get_ensemble_id(shard.record.index)]:
-        return shard.untrained[0].received_time + MAX_BUILD_PURGE_DELAY_SECONDS if shard.untrained else math.inf
+        return shard.untrained[0].received_time + get_build_delay_seconds(shard) if shard.untrained else math.inf
     if scheduler.can_audit_retained_model(shard):  # A train job would release the model that the audit waits for.
         return shard.last_publication_time + scheduler.MAX_DELAY_SECONDS if shard.untrained else math.inf
     if shard.untrained:
