@@ -54,17 +54,42 @@ Names in every status would have removed the case, but also changed every receip
 Instead a leader adds names only to a status that has no copy, or together with `retrained` if another ensemble has matched records, as after a restore.
 That seed no longer reaches the case since the scheduler has changed, so `tests/control/test_ensembles.py` scripts both orders.
 
-## What remains special about the default ensemble
+## The default ensemble
 
-1. **Its shard indexes are in the ledger entries, in clear, and those of other ensembles are sealed routes.** Entries are hash-chained, so both
-   readers must stay. New entries could have routes only, with ledger entry format 2. That would remove the branches on `DEFAULT_ENSEMBLE_ID` in
-   `data/objects/batches.py`, `data/tombstones/index.py`, `control/state/shard_table.py`, `control/leader/admission.py`,
-   `services/gateway/erasure_requests.py` and `services/store/batch_recovery.py`. But a recovery knows only the ledger's indexes, and
-   without them fences every shard (`recovery/commit.py`), so the routes would first have to move into the entry.
-2. **Its results are not sealed, and it reports tombstones without a match:** `control/erasure/tracker.py`, `privacy/receipts.py`,
-   `services/gateway/receipt_issuer.py` and `training/shard_restore.py`. This follows from 1. `ErasureStatus.ensembles` is empty at revision 0.
-3. **Its specification and model version are part of the cluster's identity,** so nodes inherit `omitted_keys` and restart after a wrong guess
-   (`cluster/defaults.py`, `cluster/model_requirement.py`, `cluster/backup/restore_processes.py`). The identity should keep only the id types
-   and the ledger's layout. The two rules above about revision 0 would then go, and the stores would save that catalog too (`catalog_copy.py`).
-4. **Processes derive the founding catalog as a first value:** the gateway and the reducer until their first poll, the predictor for a header
-   of an earlier release, and the trainer and the predictor to load the model before a job or a version needs it.
+Beside its imports and its definition, `DEFAULT_ENSEMBLE_ID` was on 31 lines of the running code. They had four causes. Two are gone, and two are properties of the product.
+
+### Removed
+
+| Was | Now |
+|---|---|
+| A batch had the default ensemble's shards in a field of their own, in two messages, the encoder, the recovery and the control state, where they were in clear | One mapping of routes, sealed for every ensemble. Only `migrations/` reads the old field. The layout of format 7 is unchanged: that field is now always empty |
+| The leader excused a submission from naming the default ensemble | It must name every ensemble |
+| A predictor loaded the default ensemble's built-in model on its event loop, and any other in a thread | All in a thread, with the same retries and the same report of an error |
+| A trainer loaded it at its start | With its first job, like any other. That runs the loaded kernels once, which took 10 ms |
+| The predictor in three places, the leader in two and the backup's reader each interpreted a missing catalog | `migrations/old_catalogs.py`. A predictor's version always has a catalog |
+| The restore's check for an id that releases through 0.5.0 had used twice | The same module |
+
+### The ledger lists the shards of one layout
+
+An entry has one shard index for each tombstone, in clear. `data/tombstones/listed_shards.py` states what follows for the ensemble with that layout, and 14 lines in 9 modules ask it.
+**These are still branches.** They were given the name of their cause, and not removed, for these reasons:
+
+| Option | Why not |
+|---|---|
+| No index in new entries, and sealed routes for all | A ledger node could no longer [select a shard's tombstones](wave-admission.md): each trainer would read a wave's 17 MB, of which a job needs 4 kB. After a rollback every erasure would fence every shard. Old entries are hash-chained and old results are signed into receipts, so both readers would stay as well |
+| The indexes of every ensemble, in clear | Three layouts identify a sequential id among a billion, and the ledger is never purged. An ensemble that is created later is in no earlier entry, so the second path would stay |
+| The indexes of the promoted ensemble | The right design for a cluster that has replaced its first ensemble, whose waves now read whole entries. But it makes the branch depend on the entry, and does not remove it. It needs a new format of entries. Not built |
+
+All three were rejected by reasoning. For the same cause, `ErasureStatus.ensembles` is empty while the catalog has revision 0, as described above.
+
+### The configuration declares the first ensemble
+
+`[ensemble]` and `[model]` are part of the cluster's identity, and each process has them before it has reached a leader.
+
+- A node checks the configuration's model at its start, unless that ensemble is deleted (`cluster/model_requirement.py`, `cluster/backup/restore_processes.py`).
+- The gateway, the reducer, the predictor and the store of bases use `create_default_catalog` until they get the stored catalog, so a node can serve without a leader. A trainer starts that ensemble's plug-in before its first job.
+- A catalog of revision 0 must equal the identity (`control/loading.py`, `recovery/evidence.py`, `recovery/shards.py`), and the stores save only the identity then (`services/store/catalog_copy.py`).
+- Its id does not follow the clock (`cluster/backup/surviving_disks.py`), and `expunge status` prints no table of ensembles for it alone.
+
+The identity could keep only the id types and the ledger's layout. Then a changed `[model]` would no longer be refused at a start, and a restore onto empty disks would need the catalog from the bucket. That changes
+three stored formats and what an operator sees, so it was not built.
