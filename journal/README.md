@@ -122,6 +122,7 @@ before the split into subpackages.
 
 - [Scheduling a wave](decisions/scheduling.md)
 - [One scheduler](decisions/one-scheduler.md)
+- [The scheduler's constants](decisions/scheduler-constants.md)
 - [The node agent, and the leader's fan-out](decisions/node-agent.md)
 - [The leader's thread](decisions/leader-thread.md)
 - [From a wave's last job to `retrained`](decisions/wave-tail.md)
@@ -511,6 +512,7 @@ No program can decide these cases. Each entry has the argument.
 - [A repeated `remove-node` gets 404 after a failover](bugs/nodes-repeated-removal-fails.md)
 - [Replacing each volume after the readiness probe loses objects](bugs/nodes-ready-before-repair.md)
 - [A node with a wrong version of the unpromoted founding plug-in fails backups](bugs/nodes-wrong-plug-in-fails-backups.md)
+- [`expunge plan` overestimated the recovery of a fast model](bugs/plan-cancelled-jobs-delay-a-pipeline.md)
 - [`POST /v1/predict?ensemble=next` scored with the promoted ensemble](bugs/predict-ignores-ensemble-query.md)
 - [A purge did not wait for an unmounted objects directory](bugs/purge-unmounted-objects-directory.md)
 - [A member that started alone adopted the changed quorum of a rehearsal](bugs/quorum-adopts-changed-rehearsal.md)

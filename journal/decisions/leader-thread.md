@@ -91,5 +91,5 @@ A chain of promises would end that wait, but also the predictor's lease, and wou
 
 ## The scheduler's constants
 
-There is one fair queue, with an instance for each kind of slot. `scheduler.py` and the modules that start jobs have 28 named constants: 20 for jobs, as before, 6 for fences, and 2 for the rate of versions.
-`publication.py` has another 13, and the table of classes has its ranks, weights and due times.
+There is one fair queue, with an instance for each kind of slot. After this work, `scheduler.py` and the modules that start jobs had 28 named constants: 20 for jobs, as before, 6 for fences, and 2 for the rate of versions.
+`publication.py` had another 13. [Eight of the 28 were removed later](scheduler-constants.md).

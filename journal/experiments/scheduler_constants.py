@@ -1,4 +1,4 @@
-"""The ablations behind journal/decisions/scheduler-constants.md. Run it on the commit that added this file.
+"""The ablations behind journal/decisions/scheduler-constants.md. It needs a commit that has those constants.
 
 Each variant changes one rule of the real leader, in the simulation of `expunge plan`. Each cell is the mean of SEEDS.
 """
