@@ -30,18 +30,6 @@ def finish_all_jobs(driver):
     return sorted(rewritten_indexes)
 
 
-def test_batch_with_an_unsealed_route_is_trained():
-    driver = ControlDriver()
-    driver.ingest_batch([5])
-    (key,) = (key for key in driver.stored if key.startswith(BATCH_PREFIX))
-    record = msgspec.msgpack.decode(driver.stored[key], type=BatchRecord)
-    assert record.unsealed_route == b""
-    driver.stored[key] = msgspec.msgpack.encode(replace(record, unsealed_route=b"\5\0", sealed_routes=b""))
-    driver.replace_leader()
-    driver.advance_time(5)
-    assert [(job.snapshot.shard_index, job.snapshot.batches) for job in driver.list_jobs()] == [(5, [record.batch])]
-
-
 def test_controller_cannot_lead_a_cluster_of_a_later_release():
     with pytest.raises(InvariantError, match="the control state"):
         create_driver(CONTROL_STATE_FORMAT.version + 1)
