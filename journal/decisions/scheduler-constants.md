@@ -66,5 +66,5 @@ This counts what the 28 counted: `scheduler.py`, `dispatcher.py` and `job_classe
 
 ## Tests that changed
 
-The simulation has its seeds and its scaled delay of 3 s for a build, which it now sets through a function. Its job timeout follows its scaled `MAX_DELAY_SECONDS` of 80 s. Three scripted tests of the restart window have retrains of 10 s instead of 30, which keeps
-their window and all their assertions.
+The simulation has its seeds and its scaled delay of 3 s for a build, which it now sets through a function. Its job timeout follows its scaled `MAX_DELAY_SECONDS` of 80 s. That must stay above the 74 s of a run, or it could rescue a stuck job. Three scripted tests of the restart window have retrains of 10 s instead of 30, which keeps
+their window and all their assertions. An independent review found them as strict.
