@@ -16,7 +16,7 @@ latencies and a predictor. **No change was timed on a real cluster by itself.** 
 | Constant | Now | By itself |
 |---|---|---|
 | `WAVE_RESTART_SHARE`, 1/3 | A wave restarts a job for one retrain, like an individual erasure | A uniform wave that arrives within one retrain recovers 7 to 8% sooner, and adjacent ids over two retrains 15%. Up to three times as many jobs are cancelled. **New accounts took 241 s instead of 228** |
-| `RESTART_DELAY_SHARE`, 1/128 | A long job waits `BURST_GAP_SECONDS` for the wave's next request, and a short one not at all | Recovery within 0.6%. Adjacent ids cancel 47 jobs instead of 28 with retrains of 253 s, and 20 instead of 69 with 30 s. Without any delay it is 272 and 168, so the rule stays |
+| `RESTART_DELAY_SHARE`, 1/128 | A long job waits `BURST_GAP_SECONDS` for the wave's next request, and a short one not at all | Recovery within 0.6%. Adjacent ids cancel 47 jobs instead of 28 with retrains of 253 s, and 20 instead of 69 with 30 s. Without any delay it is 272 and 168, so the rule stays. The first version also delayed a single list that had cancelled an ingest job, which a test of the purge showed. These scenarios have no ingest |
 | `MIN_FENCE_GAIN_SECONDS`, 2 | `MAX_SHORT_JOB_SECONDS`, 5: what is cheap to wait for | A wave of 6 s keeps 100% of the vote instead of 87%, and its mean acknowledgment takes 5.25 s instead of 5.21. With no such rule, a wave of 2 s has 84%, so it stays |
 | `MAX_FENCE_DELAY_SECONDS`, 10 | Two short jobs: the running one and the erasure's own | The same value. The hold of retrains during an admission now calls the same function |
 | `MIN_VERSION_INTERVAL_SECONDS`, 0.1 | The dispatcher's interval of 0.05 s, plus the 1 ms for each node | Median acknowledgment at 100 erasures a second, one run of the model each: 0.39 s against 0.46 on 3 nodes, 0.17 against 0.18 on 48, and 0.22 against 0.21 on 200. The p99 was worse in all three: 1.28 against 0.95, 0.46 against 0.32 and 0.43 against 0.38 s. On 48 nodes the interval hardly differs, so that much is noise |

@@ -209,10 +209,10 @@ def get_overcommitted_job_timeout_seconds(config: Config, shard: Shard) -> float
     return max(_get_first_job_timeout_seconds(shard), config.erasure.deadline_seconds / 2)
 
 
-def get_restart_delay_seconds(shard: Shard) -> float:
-    """After a wave has restarted a long job, the next one waits for the wave's next request."""
-    is_short = shard.full_training_seconds <= MAX_SHORT_JOB_SECONDS
-    return 0 if is_short or shard.untrained[-1].is_individual else BURST_GAP_SECONDS
+def get_restart_delay_seconds(shard: Shard, job_sequence: int) -> float:
+    """After a wave has restarted a long job that served an earlier erasure, the next waits for a further request."""
+    is_burst = shard.untrained[0].sequence <= job_sequence and not shard.untrained[-1].is_individual
+    return BURST_GAP_SECONDS if is_burst and shard.full_training_seconds > MAX_SHORT_JOB_SECONDS else 0
 
 
 # Fences

@@ -209,8 +209,9 @@ class ShardTransitions:
 
     def cancel_job(self, shard: Shard, now: float) -> None:
         """Close the attempt, so that a new train job can apply the erasures that have arrived since it started."""
-        if get_train_attempt(shard):
-            shard.backoffs["train"].retry_time = now + get_restart_delay_seconds(shard)
+        if attempt := get_train_attempt(shard):
+            delay_seconds = get_restart_delay_seconds(shard, attempt.job.snapshot.erasure_sequence)
+            shard.backoffs["train"].retry_time = now + delay_seconds
         self.close_attempt(shard)
 
     def fail_job_of_other_chain(self, report: JobReport, now: float) -> bool:
