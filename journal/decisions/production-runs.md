@@ -32,3 +32,8 @@ The next leader began 2.1 s after the cut of the zone. The cluster had finished 
 probes a silent gateway after a second, but was not the client here. So the target's own measure is missed, and the client is the next thing to change.
 
 Recall stayed above 99% through the loss of the leader. That supports the explanation of the fall that `large` reported with the wrong seed.
+
+## A slow link, and the zone again
+
+**The question, written before the run:** how long does a wave take with one link at 20 Mbit/s, which has not been measured at this size? And does the lost zone meet its target now that the benchmark's client fails over as the SDK does?
+Both need separate links. The run is also the first of the shorter publication on real machines, before a run of `large` depends on it.
