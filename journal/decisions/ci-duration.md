@@ -2,8 +2,8 @@
 
 CI must take under 15 minutes on 32 cores. After ensembles, workers, revisions and the new restore, the tests alone took 20.
 
-This entry has four parts: the work towards that limit, the work towards [10 minutes](#under-10-minutes), what
-[the new models](#after-the-models-of-080) then required, and the use of [idle time](#idle-cores-and-idle-clusters).
+This entry has five parts: the work towards that limit, the work towards [10 minutes](#under-10-minutes), what
+[the new models](#after-the-models-of-080) then required, the use of [idle time](#idle-cores-and-idle-clusters), and passing on [a slow host](#a-slow-host).
 
 ## Runs
 
@@ -270,3 +270,72 @@ With other work on four cores for its first three minutes, CI took **11 min 13 s
 
 The same source then took about 12 minutes and 266 CPU-minutes, while the host took a tenth of the CPU time. Two tests failed by races of their own. A search of a running node's disk met a directory that etcd had just deleted, and now
 lists again. The status page showed two batches for one ingest, presumably because the SDK had duplicated the slow request; that test now sends one plain request.
+
+## A slow host
+
+On a host that took a tenth of the CPU time, two fault campaigns failed: a lease ended although no fault excused it. The aims were a CI that passes on such a host, and a quarter less CPU time.
+**The first has some evidence. The second was missed**: the changes below remove an estimated 2%, and no run under 10 minutes was measured after them.
+
+### Why a slow host collapsed
+
+An idle cluster of three machines with TLS used 0.5 to 0.85 cores here, and one with SQLite 0.27. So the clusters of 36 workers can fill the machine with heartbeats alone. Each test then lasts longer, and pays for its heartbeats longer.
+The order made it worse. The fault campaigns are among the longest tests, so by their recorded durations 14 real-time tests started in the same second as 22 others.
+
+| Run | Host's share of the CPU time | Other work | Runnable threads | Result |
+|---|---|---|---|---|
+| No limit | 20 to 35% | Much | Median 511, up to 1,586 | 208 of 6,756 tests after 7 minutes, with 14 failures and 18 errors; stopped |
+| Priority, order and a first load limit | 20 to 35% | Much, at a higher priority than the trainers | 100 to 400 | 4% of the tests after 18 minutes, with failed campaigns; stopped |
+| The present load limit | 16% on average, 33% at first | Little | Median 84, up to 584 | 18 min 38 s. No test failed by timing; two failed on any machine, by changes of that hour. |
+
+The third run had far less other work, so these rows do not isolate the limit's effect. Its simulations took 71 CPU-minutes instead of 42. Side by side, their code is only 3% slower than before, so the cores were about 1.6 times slower.
+
+### Changes to the schedule
+
+- A unit of over 5 s waits until the machine has at most two runnable threads for each core, or is 15% idle (`tests/support/admission.py`). The starts are 0.25 s apart. A quarter of the workers always run, so no other load can stop CI.
+  In the third run a median of 12 workers waited, and the machine was 1 to 6% idle until the last two minutes. The sum of the recorded durations outside the simulations fell from 24,900 s to 19,400 s, on different days.
+- The fault tests, the benchmarks' tests and those that check traffic beside a procedure run at nice 5 instead of 15. This needs root. Their trainers stay at 19.
+- Those tests are spread over the first three quarters of the run. In a replay of the recorded durations, 8 run at the start instead of 14, and never more than 11.
+
+The first limit admitted a test after any quarter of a second with 5% idle time. A machine with 10 runnable threads for each core is idle for 1 to 4%, and with four measurements a second, 26 tests got in. The limit now averages a second.
+Pressure stall information was not tried, since it counts the waiting simulations. No test's timeout, workload or seed changed.
+
+The priority does not help against the host, or against other work at nice 0, which starves the trainers. With a quarter of the CPU time left, the campaigns still failed.
+
+### Where the time goes
+
+These are samples of every process of the third run, each 1.5 s, so they include killed processes and miss some short commands. The sum is 368 CPU-minutes.
+
+| Processes | Count | CPU-minutes | Of those in the kernel |
+|---|---|---|---|
+| Roles, without controllers | 16,078 | 60 | 19 |
+| Simulations | 24 | 71 | 3 |
+| Fork servers | 1,728 | 55 | 11 |
+| pytest's workers | 36 | 37 | 6 |
+| Supervisors | 1,567 | 29 | 8 |
+| Controllers | 1,889 | 29 | 7 |
+| etcd | 1,150 | 20 | 9 |
+| Restores and other commands | 626 | 14 | 2 |
+
+The test machine's OpenSSL configuration prefers the group P-384, for which OpenSSL 3.0 has no fast code. A handshake takes 10 ms of CPU time, most of it in that curve, against 2.3 ms under the defaults of conda-forge's OpenSSL 3.6.
+Handshakes are 38% of the roles' start with TLS, and 16% of an idle cluster's Python time, because each controller probes its peers with new connections. The choice of the group is the administrator's, so neither the product nor CI overrides it.
+
+### What each change gained
+
+The old and the new version ran at the same time on the same four cores.
+
+| Change | Measured on | Before | After | Estimate for a run |
+|---|---|---|---|---|
+| Tests that share PyTorch, an etcd cluster or generated records form groups | Those 122 tests on 12 workers, in CPU-seconds | 216, 209, 210 | 106, 103, 104 | 4 minutes on 36 workers |
+| `GOMAXPROCS=2` in the tests | Three idle etcd members, in % of a core, once. With 1 it was 8.8. | 11.9 | 10.0 | 3 minutes |
+| The kernels of the generator, the attention, the head and the folding are compiled beforehand | Not measured. The script's pattern had missed three modules, so tests compiled them, and the container image lacked them. | | | 1 minute |
+
+### What was rejected
+
+| Idea | Result |
+|---|---|
+| conda-forge's Python 3.11 | The fork server's start took 1.71, 1.69 and 1.67 CPU-seconds instead of 1.94, 2.05 and 1.97, and the simulation 6 to 8% less (9% with 3.14). But it lacks `os.RWF_NOWAIT` and `os.pidfd_open`, so no test would run those paths. |
+| Debian's Python 3.11.2 | 11% less for the start and 4% for the simulation. Four helpers of the tests need `tarfile`'s filters, and the suite has never run on it. |
+| Fewer page faults | With huge pages for all objects, a cluster of three machines had 250,000 faults instead of 410,000, and took 52 and 54 CPU-seconds against 52 and 60. Higher thresholds of `malloc` changed neither. |
+| Forking supervisors and their fork servers from a process of the test run | The only change that could save a quarter. All nodes would share one hash seed and every import, which would hide two kinds of bug. Not built. |
+| Forking only the commands | They are 4% of the sampled time. |
+| Skipping Numba's registries when a kernel comes from the cache | 16% of a fork server's start, and so about 3% of a run. It is still private code. |
