@@ -1,12 +1,11 @@
-"""The SDK's logic. `Client` runs these coroutines on a background thread."""
+"""The SDK's predictions, ingests, erasures and receipts. `Client` runs these coroutines on a background thread."""
 
 import asyncio
-import contextlib
 import functools
 import os
-from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Iterable, Iterator, Sequence
 from datetime import UTC, datetime
-from typing import Any, BinaryIO, Generic, NamedTuple, Self, TypeVar
+from typing import BinaryIO, Generic, NamedTuple, Self, TypeVar
 from urllib.parse import quote, urlencode
 
 import msgspec
@@ -15,12 +14,7 @@ from msgspec.structs import replace
 from expunge.api import (
     ARROW_CONTENT_TYPE,
     DEFER_ID_SEARCH_HEADER,
-    AuditResult,
-    ClusterStatus,
-    ClusterVersion,
     DeferredIdSearch,
-    EnsembleList,
-    EnsembleStatus,
     ErasureFeedPage,
     ErasureInfo,
     ErasureItemResults,
@@ -28,15 +22,8 @@ from expunge.api import (
     IngestRules,
     ItemResult,
     Prediction,
-    Promotion,
-    QuorumStatus,
-    RecoveryAcceptance,
-    RecoveryReport,
-    RetentionStatus,
-    ThresholdChange,
-    VersionInfo,
 )
-from expunge.catalog import check_ensemble_name
+from expunge.client.administration import AdministrationClient
 from expunge.client.bodies import (
     ErasureItemBody,
     Id,
@@ -44,7 +31,6 @@ from expunge.client.bodies import (
     Record,
     RecordChunk,
     encode_erasure_body,
-    encode_json,
     encode_prediction_body,
     encode_receipt_request,
     encode_record,
@@ -58,13 +44,10 @@ from expunge.client.gateways import GatewayReply, Gateways
 from expunge.client.predictors import Predictors
 from expunge.client.session import JSON_HEADERS, HttpRequest, HttpSession, decode_reply
 from expunge.client.version_order import VersionOrder
-from expunge.config import TrainingSpecification, check_json_values
 from expunge.errors import (
     DamagedIdError,
-    ExpungeError,
     InvalidInputError,
     RequestTooLargeError,
-    StateChangedError,
     UnavailableError,
     create_unfinished_search_error,
 )
@@ -92,21 +75,12 @@ MIN_POLL_INTERVAL_SECONDS = 0.05
 MAX_POLL_INTERVAL_SECONDS = 2
 FEED_POLL_SECONDS = 0.5
 MAX_PREVIEW_PARTS = 16
-MIN_STATUS_INTERVAL_SECONDS = 0.01
-MAX_STATUS_INTERVAL_SECONDS = 0.25
-# A build whose jobs fail, and that makes no progress for this long, is reported as failed.
-BUILD_FAILURE_SECONDS = 15
 
 
 def get_state_index(state: ErasureState) -> int:
     if state not in ERASURE_STATES:
         raise InvalidInputError(f"state must be one of {', '.join(ERASURE_STATES)}, not {state!r}")
     return ERASURE_STATES.index(state)
-
-
-def get_ensemble_path(name: str) -> str:
-    check_ensemble_name(name)
-    return f"/v1/ensembles/{name}"
 
 
 def sum_ingest_results(results: Sequence[IngestResult]) -> IngestResult:
@@ -190,7 +164,7 @@ class AsyncErasure(ErasureView):
         return self
 
 
-class AsyncClient:
+class AsyncClient(AdministrationClient):
     """A client for one event loop. Any number of tasks may share it. Close it, or use it in `async with`.
 
     `gateway_urls` is a list, or one string with commas. `predictor_urls` replaces discovery, for example with a load
@@ -219,20 +193,15 @@ class AsyncClient:
         if not timeout_seconds > 0:
             raise InvalidInputError(f"timeout_seconds must be positive, not {timeout_seconds}")
         self._session = HttpSession(token, ca_file or os.environ.get("EXPUNGE_CA_FILE"))
-        self._gateways = Gateways(self._session, parse_urls(gateway_urls, "gateway_urls"), timeout_seconds)
+        gateways = Gateways(self._session, parse_urls(gateway_urls, "gateway_urls"), timeout_seconds)
+        super().__init__(gateways, VersionOrder(min_version), ensemble)
         fixed_urls = [] if predictor_urls is None else parse_urls(predictor_urls, "predictor_urls")
         self._predictors = Predictors(self._session, self._gateways, fixed_urls)
-        self._version_order = VersionOrder(min_version)
-        self._ensemble = ensemble
 
     @property
     def min_version(self) -> int | None:
         """The version token: the highest version in any prediction, erasure or status that this client has received."""
         return self._version_order.min_version
-
-    @property
-    def ensemble(self) -> str | None:
-        return self._ensemble
 
     async def predict(
         self,
@@ -483,72 +452,6 @@ class AsyncClient:
         request = HttpRequest("GET", f"/v1/erasure-report?{urlencode(query)}")
         return decode_reply(await self._gateways.call_long_running(request), ErasureReport)
 
-    async def get_status(self, *, ensemble: str | None = None) -> ClusterStatus:
-        """Return the status. If its version is served, later predictions of this client use it or a newer one."""
-        status = decode_reply(
-            await self._gateways.call(HttpRequest("GET", self._add_ensemble("/v1/status", ensemble))), ClusterStatus
-        )
-        if status.is_version_served:
-            await self._version_order.observe_version(status.version)
-        return status
-
-    async def wait_until_trained(
-        self, batch_number: int, timeout_seconds: float | None = None, *, ensemble: str | None = None
-    ) -> ClusterStatus:
-        """Wait until the records of the IngestResult with this `batch_number` are in the vote."""
-        return await self._poll_status(
-            lambda status: status.trained_batch_number >= batch_number and status.is_version_served,
-            timeout_seconds,
-            ensemble,
-        )
-
-    async def wait_until_settled(
-        self, timeout_seconds: float | None = None, *, ensemble: str | None = None
-    ) -> ClusterStatus:
-        """Wait until every erasure and record is in the served models and every shard with records votes."""
-        return await self._poll_status(lambda status: status.is_settled, timeout_seconds, ensemble)
-
-    async def _poll_status(
-        self, condition: Callable[[ClusterStatus], bool], timeout_seconds: float | None, ensemble: str | None
-    ) -> ClusterStatus:
-        interval_seconds = MIN_STATUS_INTERVAL_SECONDS
-        try:
-            async with asyncio.timeout(timeout_seconds):
-                while not condition(status := await self.get_status(ensemble=ensemble)):
-                    await asyncio.sleep(interval_seconds)
-                    interval_seconds = min(1.5 * interval_seconds, MAX_STATUS_INTERVAL_SECONDS)
-        except TimeoutError:
-            raise TimeoutError(f"training has not finished after {timeout_seconds} s") from None
-        return status
-
-    async def get_specification(
-        self, *, ensemble: str | None = None, needs_all_fields: bool = False
-    ) -> TrainingSpecification:
-        """Return the training specification, which is fixed for the life of an ensemble.
-
-        A field of a later release is ignored, or raises ExpungeError with `needs_all_fields`, as training requires.
-        """
-        reply = await self._gateways.call(HttpRequest("GET", self._add_ensemble("/v1/specification", ensemble)))
-        return decode_reply(reply, TrainingSpecification, needs_all_fields=needs_all_fields)
-
-    async def get_version(self, version: int, *, ensemble: str | None = None) -> VersionInfo:
-        """Return the voters of `version`, with their digests and erasure sequences."""
-        return decode_reply(
-            await self._gateways.call(HttpRequest("GET", self._add_ensemble(f"/v1/versions/{version}", ensemble))),
-            VersionInfo,
-        )
-
-    async def audit_shard(self, shard_index: int, *, ensemble: str | None = None) -> AuditResult:
-        """Have a trainer retrain the shard from nothing and compare the result with the served weights."""
-        request = HttpRequest("POST", self._add_ensemble(f"/v1/shards/{shard_index}/audit", ensemble))
-        return decode_reply(await self._gateways.call_long_running(request), AuditResult)
-
-    async def export_shard(self, shard_index: int, output: BinaryIO, *, ensemble: str | None = None) -> None:
-        """Replace the content of the seekable file `output` with the shard's records, as an Arrow IPC stream."""
-        await self._gateways.call_long_running(
-            HttpRequest("GET", self._add_ensemble(f"/v1/shards/{shard_index}/records", ensemble), output=output)
-        )
-
     async def export_user(self, user_id: Id, output: BinaryIO, *, verbatim_ids: bool = False) -> None:
         """Replace the content of the seekable file `output` with the user's records, as an Arrow IPC stream."""
         request = HttpRequest("POST", "/v1/user-exports", encode_user_request(user_id, verbatim_ids), output=output)
@@ -558,154 +461,6 @@ class AsyncClient:
         """Return the record ids for which the user has several different records of the same revision."""
         request = HttpRequest("POST", "/v1/conflict-searches", encode_user_request(user_id, verbatim_ids))
         return decode_reply(await self._gateways.call_long_running(request), ConflictList).record_ids
-
-    async def download_backup_archive(
-        self, shard_index: int | None, output: BinaryIO, *, ensemble: str | None = None
-    ) -> None:
-        """Replace the content of the seekable file `output` with a shard's archive, or with the ledger's for None."""
-        path = (
-            "/v1/backup/ledger"
-            if shard_index is None
-            else self._add_ensemble(f"/v1/backup/shards/{shard_index}", ensemble)
-        )
-        await self._gateways.call_long_running(HttpRequest("POST", path, output=output))
-
-    async def download_base_archive(self, base_digest: str, output: BinaryIO) -> None:
-        """Replace the content of the seekable file `output` with the archive of an ensemble's pretrained base."""
-        await self._gateways.call_long_running(HttpRequest("POST", f"/v1/backup/bases/{base_digest}", output=output))
-
-    async def complete_backup(self) -> None:
-        """Report that a backup is written and verified, which sets `expunge_last_backup_timestamp_seconds`."""
-        await self._gateways.call(HttpRequest("POST", "/v1/backup/completion"))
-
-    def _select_ensemble(self, ensemble: str | None) -> str | None:
-        return self.ensemble if ensemble is None else ensemble
-
-    def _add_ensemble(self, path: str, ensemble: str | None) -> str:
-        name = self._select_ensemble(ensemble)
-        return path if name is None else f"{path}?{urlencode({'ensemble': name})}"
-
-    async def _add_revision(self, path: str) -> str:
-        """Return `path` with a precondition, so that an abandoned attempt cannot undo a later change."""
-        ensembles = decode_reply(await self._gateways.call(HttpRequest("GET", "/v1/ensembles")), EnsembleList)
-        return f"{path}?revision={ensembles.revision}"
-
-    async def _fetch_cluster_status(self) -> ClusterStatus:
-        """Unlike `get_status`, this does not depend on the client's `ensemble`."""
-        return decode_reply(await self._gateways.call(HttpRequest("GET", "/v1/status")), ClusterStatus)
-
-    async def create_ensemble(self, name: str, config: Mapping[str, Any] | None = None) -> EnsembleStatus:
-        """Start to build an ensemble. `config` has the tables "ensemble" and "model" of a configuration file."""
-        check_json_values(config, "config")
-        body = encode_json(dict(config or {}), "config")
-        request = HttpRequest("PUT", await self._add_revision(get_ensemble_path(name)), body)
-        return decode_reply(await self._gateways.call_long_running(request), EnsembleStatus)
-
-    async def get_ensemble(self, name: str) -> EnsembleStatus:
-        return decode_reply(await self._gateways.call(HttpRequest("GET", get_ensemble_path(name))), EnsembleStatus)
-
-    async def list_ensembles(self) -> list[EnsembleStatus]:
-        return decode_reply(await self._gateways.call(HttpRequest("GET", "/v1/ensembles")), EnsembleList).ensembles
-
-    async def wait_until_built(
-        self,
-        name: str,
-        timeout_seconds: float | None = None,
-        report_progress: Callable[[EnsembleStatus], object] = lambda status: None,
-    ) -> EnsembleStatus:
-        """Wait until every predictor answers from the ensemble. Raises ExpungeError if its jobs keep failing."""
-        loop = asyncio.get_running_loop()
-        progress, progress_time = 0.0, loop.time()
-        async with asyncio.timeout(timeout_seconds):
-            while (status := await self.get_ensemble(name)).state in ("building", "loading"):
-                report_progress(status)
-                if status.error is None or status.build_progress > progress:
-                    progress, progress_time = status.build_progress, loop.time()
-                elif loop.time() > progress_time + BUILD_FAILURE_SECONDS:
-                    raise ExpungeError(
-                        f"the jobs of ensemble {name} fail until it is repaired or deleted: {status.error}"
-                    )
-                await asyncio.sleep(MAX_STATUS_INTERVAL_SECONDS)
-        await self.get_status(ensemble=name)  # This advances the version token to a version that has the ensemble.
-        return status
-
-    async def promote_ensemble(self, name: str) -> Promotion:
-        """Make the ensemble answer the predictions that name none. Later predictions of this client reflect that."""
-        request = HttpRequest("POST", await self._add_revision(f"{get_ensemble_path(name)}/promotion"))
-        promotion = decode_reply(await self._gateways.call_long_running(request), Promotion)
-        await self._version_order.observe_version(promotion.version)
-        return promotion
-
-    async def set_thresholds(self, name: str, thresholds: Mapping[str, float | None]) -> dict[str, float]:
-        """Set the thresholds of some labels of the ensemble, and return all. None is `[serving] threshold`."""
-        if any(value != value for value in thresholds.values()):  # JSON would turn NaN into null.
-            raise InvalidInputError("a threshold must be from 0 to 1, not NaN")
-        body = encode_json({"thresholds": thresholds}, "thresholds")
-        request = HttpRequest("POST", await self._add_revision(f"{get_ensemble_path(name)}/thresholds"), body)
-        change = decode_reply(await self._gateways.call_long_running(request), ThresholdChange)
-        await self._version_order.observe_version(change.version)
-        return change.thresholds
-
-    async def unpin_ensemble(self, name: str) -> None:
-        """Let the next trainer and the next predictor pin the ensemble's plug-in again, as after a change of CPU."""
-        request = HttpRequest("DELETE", await self._add_revision(f"{get_ensemble_path(name)}/pins"))
-        await self._gateways.call_long_running(request)
-
-    async def delete_ensemble(self, name: str) -> None:
-        """Delete an unpromoted ensemble. The others keep all records."""
-        await self._gateways.call_long_running(HttpRequest("DELETE", await self._add_revision(get_ensemble_path(name))))
-
-    async def confirm_retention(self, max_age_days: int) -> RetentionStatus:
-        """Let the configured `max_age_days` take effect, permanently. Any other value raises ConflictError."""
-        body = encode_json({"max_age_days": max_age_days}, "max_age_days")
-        reply = await self._gateways.call(HttpRequest("POST", "/v1/retention/confirmation", body))
-        return decode_reply(reply, RetentionStatus)
-
-    async def accept_recovery(self) -> RecoveryReport | None:
-        """Return the report of the last recovery, and clear its health problem. None: there has been none."""
-        reply = await self._gateways.call(HttpRequest("POST", "/v1/recovery/acceptance"))
-        return decode_reply(reply, RecoveryAcceptance).report
-
-    async def finalize_upgrade(self) -> int:
-        """Enable the formats of the release that every node and worker runs, and return the cluster version."""
-        reply = await self._gateways.call(HttpRequest("POST", "/v1/upgrade/finalization"))
-        return decode_reply(reply, ClusterVersion).cluster_version
-
-    async def remove_node(self, name: str) -> None:
-        """Declare the disk of the node `name` destroyed."""
-        nodes = (await self._fetch_cluster_status()).nodes
-        query = urlencode({"disk_id": next((node.disk_id for node in nodes if node.name == name), "")})
-        await self._gateways.call_long_running(HttpRequest("DELETE", f"/v1/nodes/{quote(name, safe='')}?{query}"))
-
-    async def add_quorum_member(self, name: str, timeout_seconds: float = 120) -> QuorumStatus:
-        """Make the running node `name` a member of the quorum. After UnavailableError, the change may continue."""
-        return await self._change_quorum("PUT", name, timeout_seconds)
-
-    async def remove_quorum_member(self, name: str, timeout_seconds: float = 120) -> QuorumStatus:
-        """Remove the node `name` from the quorum. After UnavailableError, the change may continue."""
-        return await self._change_quorum("DELETE", name, timeout_seconds)
-
-    async def _change_quorum(self, method: str, name: str, timeout_seconds: float) -> QuorumStatus:
-        if name in ("", ".", ".."):
-            raise InvalidInputError(f"{name=} is not the name of a node")
-        loop = asyncio.get_running_loop()
-        deadline = loop.time() + timeout_seconds
-        while (status := await self._request_quorum_change(method, name)).change:
-            if loop.time() > deadline:
-                raise UnavailableError(
-                    f"`quorum {status.change}` is still in progress after {timeout_seconds:g} s:"
-                    f" {status.wait_reason or 'it has just advanced'}"
-                )
-            await asyncio.sleep(MAX_STATUS_INTERVAL_SECONDS)
-        return status
-
-    async def _request_quorum_change(self, method: str, name: str) -> QuorumStatus:
-        """Each attempt states a generation, so that an abandoned one cannot undo a later change."""
-        while True:
-            quorum = (await self._fetch_cluster_status()).quorum
-            path = f"/v1/quorum/{quote(name, safe='')}?generation={quorum.generation if quorum else 0}"
-            with contextlib.suppress(StateChangedError):  # The change in progress has reached its next stage.
-                return decode_reply(await self._gateways.call_long_running(HttpRequest(method, path)), QuorumStatus)
 
     async def close(self) -> None:
         await self._predictors.close()
