@@ -43,13 +43,20 @@ existed, it showed the extra sums that the traces then confirmed. Each figure is
 | Change | Wave, s | After the last job, s | An individual acknowledgment, s |
 |---|---|---|---|
 | None | 5.77 | 1.62 | 0.52 |
-@ROWS@
+| No group is announced in the iteration that publishes models | 5.50 | 1.22 | 0.46 |
+| Few last models are announced too, if their commit is large | 5.77 | 1.62 | 0.51 |
+| A wave's finished job is published before an individual erasure's fence | 5.75 | 1.59 | 0.49 |
+| Up to 16 changed models need no whole sum, in place of 8 | 5.63 | 1.47 | 0.47 |
+| One iteration publishes 30,000 changes, in place of 20,000 | 5.61 | 1.46 | 0.50 |
 | All five | 5.27 | 1.02 | 0.40 |
 | With sums that take 0.4 s longer: none; all but the limit; all | 6.58; 6.37; 5.85 | 2.78; 2.55; 2.04 | 0.72; 0.66; 0.51 |
 
+The second and third changes gain nothing measurable by themselves here. The second needs a wave that ends with stragglers, as the real one of new accounts did, and the model has none. The model gives a load of changed models one
+duration at any count, so it overstates the fourth.
+
 - **The stale count.** A group is held if the wave should end before its load. That was judged in the iteration that published the preceding group, whose shards still counted as the rest of the wave. So a group was often announced just
   before the end, and the last sum queued behind it.
-- **Discarded jobs.** With 1,500 unpublished models, an individual erasure hit one 1.3 times a second, and its fence discarded the result. The wave then waited for that shard's next job.
+- **Discarded jobs.** With 1,500 unpublished models, an individual erasure hits one 1.3 times a second, and its fence discarded the result. The wave then waited for that shard's next job.
 - **The limit.** 20,000 changes are 1,818 models at ten requests. The real adjacent wave's last group was cut there. 20,000 changes took the leader 0.20 to 0.23 s, and a standby takes over after 2 s.
 
 The last commit now also waits until the announcement has been sent, for 0.25 s at most. That is for the second line of the traces' table. The model charges the leader no CPU time, so it cannot show this gain.
