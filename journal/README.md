@@ -128,6 +128,7 @@ before the split into subpackages.
 - [From a wave's last job to `retrained`](decisions/wave-tail.md)
 - [Steady erasures are not a wave](decisions/steady-erasures.md)
 - [Several retrains in one trainer](decisions/wave-pipeline.md)
+- [What a wave's slots wait for](decisions/wave-slots.md)
 - [What an acknowledgment waits for](decisions/acknowledgment-path.md)
 - [The leader's and the gateway's time in a wave](decisions/wave-admission.md)
 - [Placement, shard count and slices: their effect on recovery](decisions/placement-and-slices.md)

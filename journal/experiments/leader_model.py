@@ -34,6 +34,7 @@ FLAGS = {
     "latency": (0.0, "with --compute, the duration of its reads and writes"),
     "slices": (0.0, "with --compute, the share of the slices that a wave's job trains; 0: by its duration"),
     "spread": (0.0, "with --compute, the standard deviation of the logarithm of a node's speed"),
+    "slow_nodes": (0, "with --compute, this many nodes take 1.7 to 2.4 times as long"),
     "hop": (0.0, "with --compute, the mean delay of a message between a trainer and the leader"),
     "rewrite": (0.6, "duration of a rewrite"),
     "records": (5000.0, "rate of records"),
@@ -94,6 +95,7 @@ class Cluster:
         # By trainer id, the jobs that have read their inputs. The first computes.
         self._core_queues = defaultdict(deque)
         self._slowdowns = {node.name: self._random.lognormvariate(0, options.spread) for node in self._nodes}
+        self._slowdowns |= {node.name: self._random.uniform(1.7, 2.4) for node in self._nodes[: options.slow_nodes]}
         # By shard index, when the wave's first job has finished.
         self.wave_job_times = {}
         # By the kind of an erasure and its state.
