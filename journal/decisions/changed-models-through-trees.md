@@ -34,7 +34,7 @@ would need that model. The trees answer the first. For the second, any failure f
 **A hedge marks no peer.** It comes after 30 ms for each level, which a busy machine often exceeds. A mark would move that node's partial sum to a substitute, which
 then reads all of its models. So a slow parent costs its subtree one hedge delay in every version, until a whole sum marks it.
 
-**The limit is 8 models.** Their 32 calls and 2 MB equal those of a whole sum. It has [since](wave-tail.md#the-order-of-groups-and-sums) become 16.
+**The limit is 8 models.** Their 32 calls and 2 MB equal those of a whole sum.
 
 **Superseded loads are not cancelled at once.** A replaced offer can still become active, and the next version usually differs from it by one fence. So that load
 waits for the sum in progress and then subtracts the model. Cheap loads bypass the limit of two versions, and a load is cancelled once a later version is loaded.

@@ -51,8 +51,10 @@ existed, it showed the extra sums that the traces then confirmed. Each figure is
 | All five | 5.27 | 1.02 | 0.40 |
 | With sums that take 0.4 s longer: none; all but the limit; all | 6.58; 6.37; 5.85 | 2.78; 2.55; 2.04 | 0.72; 0.66; 0.51 |
 
-The second and third changes gain nothing measurable by themselves here. The second needs a wave that ends with stragglers, as the real one of new accounts did, and the model has none. The model gives a load of changed models one
-duration at any count, so it overstates the fourth.
+The second and third changes gain nothing measurable by themselves here. The second needs a wave that ends with stragglers, as the real one of new accounts did, and the model has none.
+
+**The fourth was withdrawn.** The model gives a load of changed models one duration at any count. With the real reducers in `benchmarks/version_distribution.py`, seven replaced models took 189, 137 and 144 ms through the trees,
+and 161, 121 and 132 ms as a whole sum, with half the bytes.
 
 - **The stale count.** A group is held if the wave should end before its load. That was judged in the iteration that published the preceding group, whose shards still counted as the rest of the wave. So a group was often announced just
   before the end, and the last sum queued behind it.

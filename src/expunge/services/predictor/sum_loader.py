@@ -39,8 +39,8 @@ logger = logging.getLogger(__name__)
 Item = TypeVar("Item")
 Result = TypeVar("Result")
 
-# A whole sum moves about twice its size through each link, as this many default models do, and waits for every node.
-MAX_CHANGE_COUNT = 16
+# A whole sum moves about twice its size through each link, and costs about as many calls as this many models.
+MAX_CHANGE_COUNT = 8
 MAX_CHANGED_TO_SUM_BYTES_RATIO = 2
 # The whole sum is asked for unless the changed models arrive within this time, plus that of their bytes at this rate.
 # They are still awaited beside it, because whatever delays them may delay the sum even more.
