@@ -49,7 +49,8 @@ existed, it showed the extra sums that the traces then confirmed. Each figure is
 | Up to 16 changed models need no whole sum, in place of 8 | 5.63 | 1.47 | 0.47 |
 | One iteration publishes 30,000 changes, in place of 20,000 | 5.61 | 1.46 | 0.50 |
 | All five | 5.27 | 1.02 | 0.40 |
-| With sums that take 0.4 s longer: none; all but the limit; all | 6.58; 6.37; 5.85 | 2.78; 2.55; 2.04 | 0.72; 0.66; 0.51 |
+| **All but the fourth, as released** | 5.33 | 1.05 | 0.45 |
+| With sums that take 0.4 s longer: none; the first four; all five | 6.58; 6.37; 5.85 | 2.78; 2.55; 2.04 | 0.72; 0.66; 0.51 |
 
 The second and third changes gain nothing measurable by themselves here. The second needs a wave that ends with stragglers, as the real one of new accounts did, and the model has none.
 
