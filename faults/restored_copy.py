@@ -12,6 +12,7 @@ import msgspec
 
 from expunge import AsyncClient
 from expunge.cluster.ports import reserve_ports
+from expunge.services.process_group import ProcessGroup
 from faults.clients import export_rows
 from faults.cluster import Cluster, read_prefix_name
 from faults.commands import CommandError, create_command, create_environment, run_command
@@ -41,7 +42,7 @@ async def restore_copy(target: Target) -> AsyncIterator[str]:
         else:
             # Without the configuration, it has no keys for an archive in a bucket.
             await run_command([*arguments, *["--skip-archive-check"] * bool(cluster.bucket)], variables)
-        async with _run_copy(cluster, data_directory, variables) as client:
+        async with run_copy(cluster.process_group, cluster.secrets.token, data_directory, variables) as client:
             await client.wait_until_settled()
             texts = [text for _, _, text, _ in await export_rows(client)]
             times = {"ingested_before": backup.started_at, "erased_before": erased_before, "ended_at": time.monotonic()}
@@ -76,7 +77,9 @@ async def _restore_with_config(cluster: Cluster, arguments: list[object], variab
 
 
 @asynccontextmanager
-async def _run_copy(cluster: Cluster, data_directory: Path, variables: dict[str, str]) -> AsyncIterator[AsyncClient]:
+async def run_copy(
+    group: ProcessGroup, token: str, data_directory: Path, variables: dict[str, str]
+) -> AsyncIterator[AsyncClient]:
     log_path = data_directory.with_name("supervisor.log")
     with log_path.open("wb") as log_file:
         process = await asyncio.create_subprocess_exec(
@@ -85,7 +88,7 @@ async def _run_copy(cluster: Cluster, data_directory: Path, variables: dict[str,
             stdin=DEVNULL,
             stdout=PIPE,
             stderr=log_file,
-            process_group=cluster.process_group.id,
+            process_group=group.id,
         )
     try:
         try:
@@ -94,7 +97,7 @@ async def _run_copy(cluster: Cluster, data_directory: Path, variables: dict[str,
             output = error.partial
         if b"gateway_urls" not in output:
             raise CommandError(f"`expunge up` failed in a copy: {output.decode()} {log_path.read_text()}")
-        async with AsyncClient(msgspec.json.decode(output)["gateway_urls"], cluster.secrets.token) as client:
+        async with AsyncClient(msgspec.json.decode(output)["gateway_urls"], token) as client:
             yield client
     finally:
         if process.returncode is None:

@@ -64,6 +64,21 @@ def _flip_first_labels(events: Events) -> None:
         record["label"] = 1 - record["label"]
 
 
+def _remove_feed_state(events: Events) -> None:
+    for event in select_successes(events["feed_page"]):
+        if event["reader"] == "slow":
+            event["reply"]["erasures"] = [item for item in event["reply"]["erasures"] if item["state"] != "retrained"]
+
+
+def _keep_first_backup(events: Events) -> None:
+    first, *_, last = events["backup"]
+    last["tokens"][last["reply"]["id"]] += first["tokens"][first["reply"]["id"]]
+
+
+def _restore_first_records(events: Events) -> None:
+    events["restored_copy"][0]["texts"] = list({record["text"] for record in events["ingest"][0]["records"]})
+
+
 # The rule that must report it -> a change of a correct history.
 CORRUPTIONS: dict[str, Callable[[Events], object]] = {
     "P1: the ledger lacks an erasure": lambda events: max(events["entry"], key=lambda item: len(item["ids"]))[
@@ -81,13 +96,29 @@ CORRUPTIONS: dict[str, Callable[[Events], object]] = {
     "P7: an export lacks a record": _remove_exported_records,
     "P7: the last search lacks a record": lambda events: events["search"][-1]["tokens"].clear(),
 }
+# The same, by the kind of event that only some histories have.
+OPTIONAL_CORRUPTIONS: dict[str, dict[str, Callable[[Events], object]]] = {
+    "invalid_call": {
+        "an invalid call was not refused as documented": lambda events: events["invalid_call"][0].update(
+            status=200, reply={}
+        )
+    },
+    "feed_page": {"the feed lacks a state, or its order": _remove_feed_state},
+    "restored_copy": {
+        "a backup keeps an erased record": _keep_first_backup,
+        "a restored copy lacks a record": lambda events: events["restored_copy"][0]["texts"].clear(),
+        "a restored copy has a removed record": _restore_first_records,
+    },
+    "worker": {"P6: a stale voter past the deadline": _replay_first_prediction},
+}
 
 
 @app.command(name="corrupt")
 def check_corruptions(directory: Path) -> None:
     """Test the checker: change a correct history in several ways, and fail unless it reports each."""
     events, missed_count = read_events(directory), 0
-    for rule, corrupt_history in CORRUPTIONS.items():
+    corruptions = [item for kind, items in OPTIONAL_CORRUPTIONS.items() if events[kind] for item in items.items()]
+    for rule, corrupt_history in [*CORRUPTIONS.items(), *corruptions]:
         corrupt_history(changed_events := copy.deepcopy(events))
         checker = Checker(changed_events, max_version_count=1)
         checker.check_history()

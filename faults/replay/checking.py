@@ -23,7 +23,7 @@ from expunge.models.base import Weights, pack_texts
 from expunge.models.ensemble import create_ensemble
 from expunge.models.weights import compute_weights_digest
 from expunge.training.audit import train_records
-from faults.replay.events import PROBE_TEXTS, Event
+from faults.replay.events import BACKUP_KEEP_SECONDS, PROBE_TEXTS, WORKER_NAME, Event
 
 # A model that lacks more of the earlier ingests is reported as unknown.
 _MAX_CANDIDATE_COUNT = 400
@@ -104,7 +104,7 @@ class Checker:
                 array[rows] = np.minimum(array[rows], value)
 
     def check_history(self) -> None:
-        for kind in ("ingest", "erasure", "erasure_status", "version"):
+        for kind in ("ingest", "erasure", "erasure_status", "version", "feed_page"):
             self.counts[kind] = len(self.events[kind])
             for event in self.events[kind]:
                 if event["status"] not in (200, 202):
@@ -112,6 +112,7 @@ class Checker:
         self._check_predictions()
         self._check_records()
         acknowledgments = self._check_erasures()
+        self._check_feeds()
         specifications = {
             event["name"]: msgspec.convert(event["specification"], TrainingSpecification)
             for event in self.events["ensemble"]
@@ -137,19 +138,28 @@ class Checker:
         scores, sdk_version = {}, 0
         for event in replies:
             reply, index = event["reply"], bisect.bisect_left(end_times, event["start"])
-            if reply["version"] < (sdk_version if event["node"] is None else max_versions[index - 1] if index else 0):
+            min_version = sdk_version if event["node"] is None else max_versions[index - 1] if index else 0
+            if reply["version"] < (min_version if event.get("min_version") is None else event["min_version"]):
                 self.violations["P3: a version went back"].append(event)
             sdk_version = reply["version"] if event["node"] is None else sdk_version
             for text, score in zip(event["texts"], get_scores(reply), strict=True):
                 if scores.setdefault((reply["ensemble"], reply["version"], text), score) != score:
                     self.violations["P3: one version has two scores"].append(event)
         for event in self.events["prediction"]:
-            self.counts["prediction"] += 1
+            self.counts[f"{event.get('protocol', 'http')} prediction"] += 1
             if event["status"] != 200 and event["ensemble"] is None and not self._is_failure_excused(event):
                 self.violations["P4: a prediction failed"].append(event)
+        for event in self.events["invalid_call"]:
+            self.counts["invalid call"] += 1
+            if event["reply"].get("code") != event["expected_code"] and (
+                event["status"] == 200 or not self._is_failure_excused(event)
+            ):
+                self.violations["an invalid call was not refused as documented"].append(event)
 
     def _is_failure_excused(self, event: Event) -> bool:
         """A predictor may fail while its own process or node has a fault. The SDK may only if every node has one."""
+        if event["node"] == WORKER_NAME:  # Its availability is not checked.
+            return True
         for fault in self.events["fault"]:
             if fault["start"] < event["end"] and event["start"] < fault["end"]:
                 target = fault["fault"].split()[1]
@@ -191,12 +201,62 @@ class Checker:
         for record, last_time in zip(self.records, last_times, strict=True):
             if last_time == math.inf and record["text"].split()[0] not in tokens:
                 self.violations["P7: the last search lacks a record"].append(record)
+        self._check_backups(first_times, last_times)
+
+    def _check_backups(self, first_times: np.ndarray, last_times: np.ndarray) -> None:
+        start_times = {event["reply"]["id"]: event["start"] for event in self.events["backup"]}
+        erased_times = dict(zip((record["text"].split()[0] for record in self.records), self._queued, strict=True))
+        for event in self.events["backup"]:
+            self.counts[
+                "full backup" if event["reply"]["id"] == event["reply"]["full_id"] else "incremental backup"
+            ] += 1
+            for backup_id, tokens in event["tokens"].items():
+                self.counts["token in a backup"] += len(tokens)
+                min_time = max(start_times.get(backup_id, 0), event["start"] - BACKUP_KEEP_SECONDS)
+                if hits := [token for token in tokens if erased_times.get(token, math.inf) < min_time]:
+                    self.violations["a backup keeps an erased record"].append((event["start"], backup_id, hits))
+        for event in self.events["restored_copy"]:
+            self.counts["restored copy"] += 1
+            counts = Counter(event["texts"])
+            # A backup that was killed after its summary started later than the successful ones with lower ids.
+            start_time = max((value for key, value in start_times.items() if key <= event["backup_id"]), default=0)
+            for row, record in enumerate(self.records):
+                if not counts[record["text"]] and self._stored[row] < start_time and first_times[row] == math.inf:
+                    self.violations["a restored copy lacks a record"].append((event["backup_id"], record))
+                # A correction after the backup is not in it.
+                is_removed = last_times[row] < start_time or self._queued[row] < event["start"]
+                if counts[record["text"]] > (not is_removed):
+                    self.violations["a restored copy has a removed record"].append((event["backup_id"], record))
+
+    def _check_feeds(self) -> None:
+        pages = defaultdict(list)
+        for event in select_successes(self.events["feed_page"]):
+            pages[event["reader"]].append(event)
+        send_times: dict[str, float] = {}
+        for event in select_successes(self.events["erasure"]):
+            send_times[event["reply"]["id"]] = min(event["start"], send_times.get(event["reply"]["id"], math.inf))
+        for reader, events in pages.items():
+            states = defaultdict(dict)
+            for item in (item for event in events for item in event["reply"]["erasures"]):
+                self.counts["feed item"] += 1
+                states[item["id"]][item["state"]] = None
+            min_time = events[0]["end"] if events[0]["cursor"] == "now" else 0
+            for erasure_id, send_time in send_times.items():
+                if (send_time > min_time or erasure_id in states) and tuple(states[erasure_id]) != ERASURE_STATES:
+                    self.violations["the feed lacks a state, or its order"].append(
+                        (reader, erasure_id, states[erasure_id])
+                    )
 
     def _check_erasures(self) -> list[tuple[Event, Event]]:
         """Return each acknowledged erasure's request, and the first reply that says so."""
         replies, acknowledgments = defaultdict(list), []
         for event in select_successes(self.events["erasure"] + self.events["erasure_status"]):
             replies[event["reply"]["id"]].append(event)
+        # A page of the feed may repeat an earlier state. Its items bind later replies, and acknowledge too.
+        for page in select_successes(self.events["feed_page"]):
+            for item in page["reply"]["erasures"]:
+                if item["id"] in replies:
+                    replies[item["id"]].append({"start": 0, "end": page["end"], "reply": item})
         for events in replies.values():
             request = min((event for event in events if "body" in event), key=lambda event: event["start"])
             events.sort(key=lambda event: event["end"])
@@ -207,7 +267,10 @@ class Checker:
             if any(len({event["reply"][field] for event in events} - {None}) > 1 for field in _FIXED_FIELDS):
                 self.violations["P1: a field of an erasure changed"].append([event["reply"] for event in events])
             acknowledgments.append((request, next(item for item in events if item["reply"]["state"] != "queued")))
-            rows, count = self.list_erased_rows(request), events[-1]["reply"]["matched_records"]
+            rows, count = (
+                self.list_erased_rows(request),
+                [item for item in events if item["start"]][-1]["reply"]["matched_records"],
+            )
             if count is None or count > (self.sent[rows] < request["end"]).sum():
                 self.violations["matched_records is absent or too high"].append(events[-1])
         seconds = max(reply["end"] - request["start"] for request, reply in acknowledgments)
@@ -236,6 +299,7 @@ class _EnsembleCheck:
 
     def check_enforcement(self, acknowledgments: list[tuple[Event, Event]]) -> None:
         checker = self._checker
+        deadline_seconds = min((event["deadline_seconds"] for event in checker.events["worker"]), default=math.inf)
         last_starts = {version: max(item["start"] for item in items) for version, items in self.predictions.items()}
         for request, reply in acknowledgments:
             sequence = checker.sequences.get(reply["reply"]["id"], math.inf)
@@ -244,6 +308,10 @@ class _EnsembleCheck:
                 is_covered = last_starts[version] > reply["end"] or version >= reply["reply"]["first_clean_version"]
                 if is_covered and any(voters[index][1] < sequence for index in shard_indexes & voters.keys()):
                     checker.violations["P2: a stale voter"].append((self._name, version, sequence, reply))
+                is_late = last_starts[version] > request["end"] + deadline_seconds
+                if is_late and any(voters[index][1] < sequence for index in shard_indexes & voters.keys()):
+                    checker.violations["P6: a stale voter past the deadline"].append((self._name, version, request))
+            checker.counts["acknowledgment past the deadline"] += reply["end"] > request["end"] + deadline_seconds
 
     def _train_shard(self, shard_index: int, sequence: float, ingest_index: int, cutoff_day: int) -> Weights | None:
         checker = self._checker

@@ -22,12 +22,15 @@ FIRST_MAX_AGE_DAYS, SECOND_MAX_AGE_DAYS = 720, 360
 _AGE_RANGES = (range(1, 20), range(20, 300), range(450, 650), range(900, 1000))
 _AGE_WEIGHTS = (70, 20, 8, 2)
 _MAX_OPEN_ERASURES = 600
+REQUEST_TIMEOUT_SECONDS = 10
 
 
 class Clients:
     def __init__(self, cluster: MachineCluster, log: EventLog, seed: int, label_names: list[str]) -> None:
         self.is_running = True
         self.ensemble_names: list[str] = []
+        # The highest version of any prediction.
+        self.max_version = 0
         self.erasure_tasks: set[asyncio.Task[None]] = set()
         # The tokens of the texts and the user ids that a purge has covered.
         self.purged_tokens: set[str] = set()
@@ -39,6 +42,7 @@ class Clients:
         self._random = random.Random(seed)
         self._records: list[dict[str, Any]] = []
         self._user_records: dict[str, list[dict[str, Any]]] = defaultdict(list)
+        self._purged_user_ids: list[str] = []
         self._unfetched_versions: set[tuple[str, int]] = set()
         self._seen_versions: set[tuple[str, int]] = set()
 
@@ -46,10 +50,16 @@ class Clients:
         self, path: str, body: object = None, node: str | None = None, role: str = "gateway", **headers: str
     ) -> Event:
         """The status is 0 after a connection error or a timeout. An Arrow reply becomes the list of its texts."""
-        node, start = node or random.choice(list(self._cluster.nodes)), time.monotonic()
-        method, url = "GET" if body is None else "POST", self._cluster.get_url(node, role) + path
+        node = node or random.choice(list(self._cluster.nodes))
+        return await self.send_to_url(self._cluster.get_url(node, role) + path, body, node, headers=headers)
+
+    async def send_to_url(self, url: str, body: object, node: str, **options: Any) -> Event:
+        start, method = time.monotonic(), "GET" if body is None else "POST"
         try:
-            async with asyncio.timeout(10), self.session.request(method, url, json=body, headers=headers) as response:
+            async with (
+                asyncio.timeout(REQUEST_TIMEOUT_SECONDS),
+                self.session.request(method, url, json=body, **options) as response,
+            ):
                 status, data = response.status, await response.read()
                 is_arrow = "arrow" in response.content_type
                 reply = pa.ipc.open_stream(data).read_all()["text"].to_pylist() if is_arrow else json.loads(data)
@@ -122,6 +132,7 @@ class Clients:
             self._log.add_event("erasure_status", **event, id=erasure_id)
         if event["status"] == 200:
             self.purged_tokens.update(user_ids := body.get("user_ids", []))
+            self._purged_user_ids += [user_id for user_id in user_ids if self._user_records[user_id]]
             records = [record for user_id in user_ids for record in self._user_records[user_id]]
             for key in body.get("records", []):
                 records += [item for item in self._user_records[key["user_id"]] if key.items() <= item.items()]
@@ -130,17 +141,25 @@ class Clients:
     async def run_exports(self) -> None:
         while self.is_running:
             await asyncio.sleep(0.5)
-            user_id = self._random.choice(self._records[-500:])["user_id"]
-            self._log.add_event(
-                "export", **await self.send_request("/v1/user-exports", {"user_id": user_id}), user_id=user_id
-            )
+            await self._export_user(self._random.choice(self._records[-500:])["user_id"])
+
+    async def export_erased_users(self, node: str) -> None:
+        """Ask the gateway of `node` for the users who were purged last, until cancelled."""
+        while True:
+            await asyncio.sleep(0.1)
+            if self._purged_user_ids:
+                await self._export_user(random.choice(self._purged_user_ids[-100:]), node)
+
+    async def _export_user(self, user_id: str, node: str | None = None) -> None:
+        event = await self.send_request("/v1/user-exports", {"user_id": user_id}, node)
+        self._log.add_event("export", **event, user_id=user_id)
 
     async def run_predictions(self, node: str) -> None:
         """Send a few of PROBE_TEXTS in any order, without a version token, to the promoted ensemble or a named one."""
         while self.is_running:
             texts, name = random.sample(PROBE_TEXTS, random.randint(1, 4)), random.choice([None, *self.ensemble_names])
             body = {"texts": texts} | ({"ensemble": name} if name else {})
-            self._record_prediction(await self.send_request("/v1/predict", body, node, "predictor"), texts, name)
+            self.record_prediction(await self.send_request("/v1/predict", body, node, "predictor"), texts, name)
             await asyncio.sleep(0.04)
 
     async def run_sdk_predictions(self) -> None:
@@ -153,12 +172,13 @@ class Clients:
                     event |= {"status": 200, "reply": msgspec.to_builtins(await client.predict(PROBE_TEXTS))}
                 except ExpungeError as error:
                     event |= {"status": 0, "reply": {"code": error.code, "error": str(error)}}
-                self._record_prediction(event, PROBE_TEXTS, None)
+                self.record_prediction(event, PROBE_TEXTS, None)
                 await asyncio.sleep(0.04)
 
-    def _record_prediction(self, event: Event, texts: list[str], ensemble_name: str | None) -> None:
+    def record_prediction(self, event: Event, texts: list[str], ensemble_name: str | None) -> None:
         self._log.add_event("prediction", **event, texts=texts, ensemble=ensemble_name)
         if event["status"] == 200:
+            self.max_version = max(self.max_version, event["reply"]["version"])
             key = event["reply"]["ensemble"], event["reply"]["version"]
             if key not in self._seen_versions:
                 self._seen_versions.add(key)

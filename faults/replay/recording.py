@@ -2,13 +2,16 @@
 
 import asyncio
 import contextlib
+import itertools
 import random
+import shutil
 import signal
 import sqlite3
 import subprocess
 import sys
 import time
 import tomllib
+from collections.abc import AsyncIterator, Coroutine
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -17,6 +20,8 @@ import psutil
 
 from expunge import AsyncClient
 from expunge.config import PORTS_PER_NODE
+from expunge.control.quorum.changes import MIN_MEMBER_COUNT
+from expunge.errors import UnavailableError
 from expunge.formats import LedgerEntry
 from expunge.storage.ledger.client import ENTRY_PREFIX
 from faults.cluster import get_process_label, signal_processes
@@ -24,8 +29,12 @@ from faults.disk_search import DiskSearcher, decode_file
 from faults.history import RECOVERY_TIMEOUT_SECONDS
 from faults.namespaces import enter_private_namespaces
 from faults.next_build import create_next_build
+from faults.replay.bucket_backups import BucketBackups
 from faults.replay.clients import FIRST_MAX_AGE_DAYS, SECOND_MAX_AGE_DAYS, Clients
 from faults.replay.events import EventLog
+from faults.replay.feed_readers import read_feeds
+from faults.replay.grpc_clients import GrpcClient
+from faults.replay.long_lease import DEADLINE_SECONDS, LONG_LEASE_SECONDS, WORKER_GROUP_ID, run_long_lease_worker
 from tests.support.garage import Garage, run_garage
 from tests.support.machines import MachineCluster
 
@@ -45,6 +54,9 @@ class Options:
     """The roles to kill or freeze, or `node`, or `cluster`. By default, every role that a node runs, and those two.
 
     `network` cuts a node off from its peers, in one direction or both. It needs root and nft.
+    `volume` gives a node an empty volume under `replaced_volumes_are_destroyed`, and then the old one again.
+    `long_lease` cuts off a worker with a long lease while the quorum changes, the grantors restart, or a deadline
+    passes without a leader. It needs root, nft and four nodes.
     """
     initial_record_count: int = 3000
     records_per_second: float = 100
@@ -53,6 +65,10 @@ class Options:
     """Unknown users in one of 20 erasures. From 4,097 on, a job reads only its shard's part of the ledger entry."""
     mixed_releases: bool = False
     """Each node that restarts runs this build or that of `next_build.py`, at random."""
+    pipelines: bool = False
+    """Also predict over gRPC, and read the erasure feed."""
+    bucket_backups: bool = False
+    """Keep backing up to Garage, and restore two of the backups at the end. Not with `s3`."""
 
 
 class Recording:
@@ -66,6 +82,10 @@ class Recording:
         self._clients = Clients(cluster, self._log, options.seed, sorted(label_names))
         self._searchers = {name: DiskSearcher(name, cluster.get_data_directory(name)) for name in cluster.nodes}
         urls = [cluster.get_url(name) for name in cluster.nodes]
+        self._backups = BucketBackups(cluster, garage, self._log, options.seed) if options.bucket_backups else None
+        # Nodes whose old volume has yet to be swept.
+        self._unswept_names: set[str] = set()
+        self._long_lease_actions = itertools.cycle(["change_quorum", "outlast_deadline", "restart_grantors"])
         self._client = AsyncClient(urls, cluster.secrets.token, ca_file=cluster.ca_file, timeout_seconds=120)
 
     async def record_history(self) -> None:
@@ -90,11 +110,27 @@ class Recording:
                     clients.run_version_lookups(),
                     *map(clients.run_predictions, self._cluster.nodes),
                     self._run_searches(),
+                    *self._list_optional_clients(),
                 ):
                     tasks.create_task(coroutine)
                 await self._inject_faults()
                 clients.is_running = False
             await self._record_final_state()
+        if self._backups:
+            await self._backups.restore_backups()
+
+    def _list_optional_clients(self) -> list[Coroutine[None, None, None]]:
+        clients, coroutines = self._clients, []
+        if self._options.pipelines:
+            coroutines += [
+                GrpcClient(self._cluster, clients, self._log, name).run_calls() for name in self._cluster.nodes
+            ]
+            coroutines.append(read_feeds(clients, self._log))
+        if self._backups:
+            coroutines.append(self._backups.run_backups(clients))
+        if "long_lease" in self._options.targets:
+            coroutines.append(run_long_lease_worker(self._cluster, clients, self._log))
+        return coroutines
 
     async def _inject_faults(self) -> None:
         builds, build_random = [self._cluster.build_directory], random.Random(self._options.seed)
@@ -112,6 +148,9 @@ class Recording:
             roles = self._list_roles(name)
             target = self._random.choice(self._options.targets or [*sorted(roles), "node", "node", "node", "cluster"])
             action, seconds = self._random.choice(["kill", "freeze"]), self._random.choice([0.7, 2, 7, 12])
+            if target in ("volume", "long_lease"):
+                await (self._return_volume(name, leader) if target == "volume" else self._outlast_long_lease(leader))
+                continue
             if target == "network":
                 action, seconds = self._random.choice(["isolate", "drop_incoming", "drop_outgoing"]), seconds + 3
             names = list(self._cluster.nodes) if target == "cluster" else [name]
@@ -131,16 +170,93 @@ class Recording:
 
     async def _partition_node(self, name: str, action: str, seconds: float) -> None:
         """Drop what a node sends to a peer's ports. All have one address, so the user group identifies the sender."""
-        peer_names, rules = [item for item in self._cluster.nodes if item != name], []
+        peer_names = [item for item in self._cluster.nodes if item != name]
         links = [(peer, name) for peer in peer_names if action != "drop_outgoing"]
         links += [(name, peer) for peer in peer_names if action != "drop_incoming"]
-        for sender, receiver in links:
-            group_id, port = self._cluster.user_group_ids[sender], self._cluster.nodes[receiver].base_port
+        async with self._drop_packets([(self._cluster.user_group_ids[sender], receiver) for sender, receiver in links]):
+            await asyncio.sleep(seconds)
+
+    @contextlib.asynccontextmanager
+    async def _drop_packets(self, links: list[tuple[int, str]]) -> AsyncIterator[None]:
+        """Each link is the sender's user group and the receiver's name."""
+        rules = []
+        for group_id, receiver in links:
+            port = self._cluster.nodes[receiver].base_port
             rules.append(f"meta skgid {group_id} tcp dport {port}-{port + PORTS_PER_NODE - 1} drop;")
         chain = f"chain output {{ type filter hook output priority 0; {' '.join(rules)} }};"
         subprocess.run(["nft", f"table ip partition {{ {chain} }}"], check=True)
-        await asyncio.sleep(seconds)
+        yield
         subprocess.run(["nft", "delete table ip partition"], check=True)
+
+    async def _return_volume(self, name: str, leader: str) -> None:
+        """The old volume's ledger and etcd lack what was committed with the vote of the new one.
+
+        Half of the time, it returns while the peers that have those commits are frozen, beside one that missed some.
+        """
+        cluster, directory = self._cluster, self._cluster.get_data_directory(name)
+        async with self._record_fault("replace node", [name], leader):
+            await asyncio.to_thread(cluster.kill_nodes, name)
+            old_directory = directory.rename(directory.with_name("old-volume"))
+            await asyncio.to_thread(cluster.start_nodes, name)
+        await self._client.erase([f"unknown-{time.monotonic_ns()}"], wait="purged")
+        peer_names = [item for item in cluster.nodes if item != name]
+        self._random.shuffle(peer_names)
+        lagging_count = len(peer_names) // 2
+        has_frozen_peers = self._random.random() < 0.5
+        lagging, current = (
+            [process for item in names if has_frozen_peers for process in self._list_processes(item)]
+            for names in (peer_names[:lagging_count], peer_names[lagging_count:])
+        )
+        self._unswept_names.add(name)
+        exports = asyncio.create_task(self._clients.export_erased_users(name))
+        async with self._record_fault("return cluster" if has_frozen_peers else "return node", [name], leader):
+            signal_processes(lagging, signal.SIGSTOP)
+            await self._client.erase([f"unknown-{time.monotonic_ns()}"])
+            await asyncio.sleep(3)
+            signal_processes(current, signal.SIGSTOP)
+            await asyncio.to_thread(cluster.kill_nodes, name)
+            shutil.rmtree(directory)
+            old_directory.rename(directory)
+            (directory / "cluster.json").unlink(missing_ok=True)
+            cluster.launch_nodes(name)
+            signal_processes(lagging, signal.SIGCONT)
+            await asyncio.sleep(20 * has_frozen_peers)
+            signal_processes(current, signal.SIGCONT)
+        self._unswept_names.remove(name)
+        exports.cancel()
+        await self._client.erase([f"unknown-{time.monotonic_ns()}"], wait="purged")
+
+    async def _outlast_long_lease(self, leader: str) -> None:
+        cluster, generator, action = self._cluster, self._random, next(self._long_lease_actions)
+        members = (await self._client.get_status()).quorum.members
+        removes_member = len(members) > MIN_MEMBER_COUNT
+        changed_name = generator.choice([name for name in cluster.nodes if (name in members) == removes_member])
+        change_quorum = self._client.remove_quorum_member if removes_member else self._client.add_quorum_member
+        # The worker reaches no node, or only the one whose membership changes.
+        reached_name = generator.choice([None, changed_name])
+        links = [(WORKER_GROUP_ID, name) for name in cluster.nodes if name != reached_name]
+        # The nodes' predictors stop without grantors, and at a deadline.
+        async with self._record_fault(f"{action} {'worker' if action == 'change_quorum' else 'cluster'}", [], leader):
+            if action == "outlast_deadline":
+                # Erasures stay queued at the vote floor. The worker's last lease begins within their deadline.
+                signal_processes(processes := cluster.list_processes("trainer", cluster.nodes), signal.SIGSTOP)
+                await asyncio.sleep(8)
+                with contextlib.suppress(UnavailableError):
+                    await change_quorum(changed_name, generator.uniform(0, 3))
+                signal_processes(controllers := cluster.list_processes("controller", cluster.nodes), signal.SIGSTOP)
+                await asyncio.sleep(DEADLINE_SECONDS - LONG_LEASE_SECONDS)
+            async with self._drop_packets(links):
+                if action == "change_quorum":
+                    await change_quorum(changed_name, RECOVERY_TIMEOUT_SECONDS)
+                else:
+                    if action == "restart_grantors":
+                        signal_processes(cluster.list_processes("grantor", members), signal.SIGKILL)
+                    await asyncio.sleep(LONG_LEASE_SECONDS + 5)
+            if action == "outlast_deadline":
+                signal_processes(processes + controllers, signal.SIGCONT)
+                await change_quorum(changed_name, RECOVERY_TIMEOUT_SECONDS)
+                await self._client.erase([f"unknown-{time.monotonic_ns()}"], wait="retrained")
+        await asyncio.sleep(10)
 
     async def _lower_retention(self) -> None:
         for name in self._cluster.nodes:
@@ -190,10 +306,12 @@ class Recording:
         def find_tokens() -> dict[str, str]:
             tokens = {}
             for name, searcher in self._searchers.items():
+                was_swept = name not in self._unswept_names
                 search = searcher.search_files(self._cluster.get_data_directory(name))
-                tokens |= {token: f"{name}/{path}" for token, path in search.tokens.items()}
+                if was_swept and name not in self._unswept_names:
+                    tokens |= {token: f"{name}/{path}" for token, path in search.tokens.items()}
             with contextlib.suppress(FileNotFoundError):  # An object was swept after the listing.
-                for key, data in self._garage.read_objects().items() if self._garage else ():
+                for key, data in self._garage.read_objects().items() if self._options.s3 else ():
                     tokens |= dict.fromkeys(decode_file(data).tokens, key)
             return tokens
 
@@ -226,18 +344,23 @@ def record_history(directory: Path, options: Options) -> None:
     async def run_recording() -> None:
         await Recording(directory, options, cluster, garage).record_history()
 
-    if has_partitions := "network" in options.targets:
+    if has_partitions := not {"network", "long_lease"}.isdisjoint(options.targets):
         if not enter_private_namespaces():
-            sys.exit("the target network needs root, ip and nft")
+            sys.exit("the targets network and long_lease need root, ip and nft")
         subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     (directory / "cluster" / "archive").mkdir(parents=True)
     with contextlib.ExitStack() as stack:
-        garage = stack.enter_context(run_garage(directory / "garage")) if options.s3 else None
+        garage = stack.enter_context(run_garage(directory / "garage")) if options.s3 or options.bucket_backups else None
         tables = f"[retention]\nmax_age_days = {FIRST_MAX_AGE_DAYS}\n"
-        if garage:
+        tables += "[serving]\n" + "grpc = true\n" * options.pipelines
+        if has_long_lease := "long_lease" in options.targets:
+            tables += f"long_lease_seconds = {LONG_LEASE_SECONDS}\n[erasure]\ndeadline_seconds = {DEADLINE_SECONDS}\n"
+        if options.s3:
             keys = garage.format_config().partition("[cluster.s3]\n")[2]
             tables += f"[cluster.s3]\n{keys}[cluster.ledger_archive]\n{keys}"
-        cluster_keys, names = 'object_store = "s3"' if garage else "", "abcdefg"[: options.node_count]
+        cluster_keys, names = 'object_store = "s3"\n' * options.s3, "abcdefg"[: options.node_count]
+        cluster_keys += "replaced_volumes_are_destroyed = true\n" * ("volume" in options.targets)
+        cluster_keys += f"quorum_size = {MIN_MEMBER_COUNT}\n" * has_long_lease
         cluster = stack.enter_context(MachineCluster(directory / "cluster", cluster_keys, tables, node_names=names))
         if has_partitions:
             cluster.user_group_ids = {name: _FIRST_GROUP_ID + index for index, name in enumerate(names)}

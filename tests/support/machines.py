@@ -34,6 +34,12 @@ INSTALLED_COMMAND = "/opt/expunge/bin/expunge"
 NODE_NAMES = ("a", "b", "c")
 
 
+def create_group_command(user_group_id: int | None) -> tuple[str, ...]:
+    """Return the `expunge` command in a user group. `Popen(group=...)` forks, which is unsafe beside gRPC's threads."""
+    prefix = () if user_group_id is None else ("setpriv", f"--regid={user_group_id}", "--keep-groups")
+    return (*prefix, *EXPUNGE_COMMAND)
+
+
 class MachineCluster:
     """Each node has its own `etc` and `data` directory under `directory`, and its own supervisor.
 
@@ -89,12 +95,11 @@ class MachineCluster:
             arguments = self.list_node_arguments(name)
             with self.get_journal_path(name).open("ab") as journal:
                 self.supervisors[name] = subprocess.Popen(
-                    [*EXPUNGE_COMMAND, *arguments],
+                    [*create_group_command(self.user_group_ids.get(name)), *arguments],
                     env=os.environ | self._get_environment(),
                     stdout=journal,
                     stderr=journal,
                     process_group=self._group.id,
-                    group=self.user_group_ids.get(name),
                 )
 
     def list_node_arguments(self, name: str) -> list[str]:
@@ -172,7 +177,8 @@ class MachineCluster:
         return {"PYTHONPATH": str(self.build_directory / "src")}
 
     def _is_listening(self, name: str) -> bool:
-        assert self.supervisors[name].poll() is None, self.get_journal_path(name).read_text()
+        exit_status = self.supervisors[name].poll()
+        assert exit_status is None, f"{exit_status=}: {self.get_journal_path(name).read_text()}"
         return (self.get_data_directory(name) / "cluster.json").exists()
 
     def _write_files(self, names: Sequence[str]) -> None:
