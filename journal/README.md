@@ -134,6 +134,7 @@ before the split into subpackages.
 - [Placement, shard count and slices: their effect on recovery](decisions/placement-and-slices.md)
 - [Slice length, time slices and the training schedule](decisions/slice-schedules.md)
 - [Workers](decisions/workers.md)
+- [Measured waves with a slow model](decisions/slow-model-figures.md)
 - [A wave with the PyTorch example](decisions/pytorch-example-wave.md)
 
 ## Serving
@@ -217,6 +218,7 @@ before the split into subpackages.
 - [The benchmark harness and the peers](decisions/benchmark-harness.md)
 - [Synthetic data](decisions/synthetic-data.md)
 - [The checks of 0.6.0, and what its fixes cost](decisions/release-checks.md)
+- [The release check of 0.8.0](decisions/release-check-0.8.0.md)
 - [The independent test of replacements](decisions/identity-test.md)
 - [The independent check of agents, overlays, labels and neural models](decisions/scale-and-models-check.md)
 - [The independent check of operations, pipelines and the faster purge](decisions/operations-and-pipelines-check.md)
@@ -241,6 +243,7 @@ before the split into subpackages.
 - [A third copy that is still being written makes the health `degraded`](bugs/status-copy-in-flight-degrades.md)
 - [A predictor that lags waits for etcd while the leader's node is frozen](bugs/serving-lagging-predictor-waits.md)
 - [On a slow link, a replaced node's trainers delay its readiness](bugs/store-trainers-delay-catch-up.md)
+- [After a restore, the health ignores the shards that await their retrain](bugs/status-healthy-below-floor-after-restore.md)
 
 ## Stated limits
 

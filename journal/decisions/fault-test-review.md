@@ -2,6 +2,47 @@
 
 A wrong fault test must be replaced by one as strict. A model that wrote none of these changes compared them with their originals.
 
+## Release 0.8.0, the last changes
+
+The review read what the earlier ones had left out, and each removed line in `tests/` and `faults/` after 36e7e1b1.
+
+### Restored
+
+| Test | What was lost | Now |
+|---|---|---|
+| `test_backup.py` | Its test of packed checkpoints on both sides of a durable one was deleted, because a backup has no checkpoints. A restore still copies them with the same code. | The same assertions run on that copy, in `test_checkpoint_durability.py`, and pass. The rest of the file is unchanged, and its fake only moved. |
+| `test_rotation.py` | No node started after `retire`. | One does. The cluster must become healthy, and that node must refuse the old tokens. |
+| The directed fault `fill_waiting_requests` | The first 429 of the admission window ended the flood. | Those refusals neither end it nor count toward its 22,000 requests. That was checked against a stub server with the window's real message; the fault itself was not run again. |
+
+Nobody else has reviewed these three, which only add assertions or load.
+
+### Weaker, and kept
+
+| Test | What it no longer shows | Why that is accepted |
+|---|---|---|
+| The timeout of a recorded call (`faults/timeouts.py`) | A reply is late although the harness's own event loop has stalled. Such a stall counts as 0.25 s. | The harness can neither send nor read meanwhile, so [the old verdict could blame a predictor for it](../bugs/harness-stall-counted-as-timeout.md). Without a stall the limit is the same 2.5 s, and a call without a reply always fails. |
+| The benchmarks' clients | A prediction is answered within 1 s with two attempts, and a wave is timed through a silent gateway. | They now fail over as the SDK does, and never sooner. A figure that improves by this is no gain of the product. |
+| `test_quorum_synchronizer.py` | See `test_quorum_keeper.py` [below](#release-080-twenty-files-again). | The rule is gone: the cluster id and the incarnation decide. |
+
+### As strict, or stricter
+
+| Tests | Note |
+|---|---|
+| fe09909a, `machines.py` | Only a process that has ended is skipped. `suspend_role` requires a process, and the rotation's test exactly one. |
+| 36e7e1b1, `disks.py` | The listing is repeated whole, so no file is skipped. |
+| 36e7e1b1, `test_status_page.py` | One plain request replaces the SDK's, and its status is asserted. |
+| The options of `faults/replay` | The mixed releases have their own generator, and the other options draw only when they are set. The excuse for a prediction is extended only to the node that the new fault cuts off. For an ingest that overlaps a change of the cutoff, the checker takes the reply's count of expired records as the evidence of which cutoff applied. |
+| The later additions to `faults/replay` | Each exemption belongs to a new kind of event: a worker's availability, the version of a call that states its own token, and an old volume until its node has started. |
+| The search of zstd frames; `faults/flood.py` | The first only adds tokens to those of the raw bytes. The second changes how the result is written. |
+| The selection of a process in the harness | One listing in place of ten, with the same draws. |
+| The order and the priority of tests in CI | No seed, limit or workload changes. The real-time tests get more CPU than the others, so CI starves them less often by accident. 0.7.0 ran 16 workers on 32 cores. |
+| `test_commit_log.py`, `test_largest_version.py` | Large entries are now compressed, so their values are random bytes. Zeros would no longer have needed several parts. |
+| `test_sum_distribution.py`, `test_starts.py`, `test_predictor_isolation.py` | One expected failure must now pass, a function is extracted, and a constant is renamed. |
+| `test_replacements.py` | The search for the planted bugs of a pause has 300 seeds in place of 100, because a fix changed the schedules. The real code runs the same 300. |
+| `test_activation.py`, `test_wave_end.py`, `test_leader.py`, `test_agent.py` | They follow deliberate changes of deltas, sweep rounds, entry sizes and reports, and keep a case on each side of each rule. |
+| The simulation | Predictors get versions without the announced voters, and batches have routes for every ensemble. The seeds, faults and checks are unchanged. A merged constant lowers its job timeout from 300 s to 80 s, which is still above the 74 s of a run. |
+| The tests of the scheduler's rules | Merged constants have the same values. Three tests use a retrain of 10 s in place of 30 s, so that the longer restart window is the same 10 s. |
+
 ## Release 0.8.0, after 64742d8f
 
 The review read each hunk that changes or removes a line in `faults/`, `tests/{simulation,support,control,cluster,system}/` and the tests of the store, the ledger's reads and the agent, up to 3962e1ed. It ran no test against its earlier version.

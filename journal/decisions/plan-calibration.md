@@ -2,7 +2,7 @@
 
 ## Problem
 
-`expunge plan` was within 10% for [slow models](../../docs/reference/slow-model-figures.md), whose waves are all training. For the default model it said 1.1 s where `wide` took 5.4 s, and 16 GB for a node of `large` that held 9.
+`expunge plan` was within 10% for [slow models](slow-model-figures.md), whose waves are all training. For the default model it said 1.1 s where `wide` took 5.4 s, and 16 GB for a node of `large` that held 9.
 It also took minutes, because it simulated an hour of 175 jobs a second. The target is 25%.
 
 ## Options

@@ -116,6 +116,18 @@ def test_restored_cluster_without_voters_is_down():
     assert get_verdict(driver) == ("down", ["no_voters"])
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/status-healthy-below-floor-after-restore.md"
+)
+def test_restored_cluster_is_below_the_vote_floor_until_it_is_retrained():
+    driver = ControlDriver(deadline_seconds=900)
+    driver.erase(*range(5), waited_seconds=880)
+    send_reports(driver)
+    for shard in driver.machine.shards.promoted[:5]:
+        shard.record.training_count = 0
+    assert get_verdict(driver) == ("degraded", ["below_vote_floor"])
+
+
 def test_first_import_is_not_below_the_vote_floor():
     driver = ControlDriver(trained_shard_count=1)
     driver.ingest_batch(range(8))

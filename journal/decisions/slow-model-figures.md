@@ -1,6 +1,7 @@
 # Measured waves with a slow model
 
-These runs check the predictions of [`expunge plan`](../operating/sizing.md).
+These runs checked the predictions of [`expunge plan`](../../docs/operating/sizing.md) in releases 0.1.0 and 0.2.0. They were not repeated after [the scheduler was replaced](one-scheduler.md), so
+the manual no longer states them. `--lone-rate` is now `--individual-rate`.
 
 1,024 shards paced at 253 s each, 64 slots, four nodes on etcd and 3.15 million records. The wave is 50,000 single requests
 over 60 s, under 40,000 predictions a second, 3,000 individual erasures a day and one live record a second. Each row is one run
@@ -18,11 +19,11 @@ positives or at a fixed threshold, relative to the whole ensemble's.
 | Adjacent, `hash` | 841 s | Not run | 18.8% | 96% | 842 s to acknowledge; 18.5% |
 | Uniform, `id_block` | 841 s | Not run | 18.2% | 93% | 842 s to acknowledge; 18.6% |
 
-The last three runs end at the last acknowledgment, and compare recall with the ensemble from before the wave. [The chart](../operating/sizing.md#what-to-choose)
+The last three runs end at the last acknowledgment, and compare recall with the ensemble from before the wave. [The chart](slow-wave.svg)
 shows the uniform run through its recovery. Its rate was lower so that the record of every prediction fits in memory.
 
 The recovery of new accounts under `hash` depends on which old accounts are erased beside the wave, so try several values of
-`--seed`. Given the measured run's own individual erasures, [the simulation](../../journal/decisions/scheduling.md#a-wave-of-new-accounts-with-lone-erasures)
+`--seed`. Given the measured run's own individual erasures, [the simulation](scheduling.md#a-wave-of-new-accounts-with-lone-erasures)
 predicts 425 s.
 
 An ordinary day of 3,000 erasures, compressed 100 times, kept 99.5% of the remaining records behind the vote on average.
@@ -41,7 +42,7 @@ Each run needs about 15 GB of memory and 12 GB of disk.
 
 ## With workers
 
-The same uniform wave under `hash`, with the four nodes and 960 [worker](../operating/workers.md) slots on ten machines. The workers start 60 s
+The same uniform wave under `hash`, with the four nodes and 960 [worker](../../docs/operating/workers.md) slots on ten machines. The workers start 60 s
 after the metric asks for them. Each row is one run in real time, and no prediction failed.
 
 | Workers | Recovery | Lowest vote | Busy slot time over the work | `plan --paced --worker-slots 960` |
