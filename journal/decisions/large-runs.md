@@ -135,3 +135,8 @@ Recall stayed above 99%, the scores equalled independent training, and all audit
 | **Recovery**, s | 5.3 | 7.6 | **7.7** |
 | Purged, s | 20 | 66 | 99 |
 | One erasure acknowledged, p50, s: before the wave; in it | 0.42; 1.05 | 0.93; 1.63 | 0.71; 1.72 |
+
+## The seventh run
+
+**The question, written before it:** what do [the deeper queues](wave-slots.md) and [the shorter end of a wave](wave-tail.md) gain on real machines, and does the profile pass every check once the load waits for its connections?
+The queues deepen only from 256 slots, and the models of both changes lack real links and hosts.
