@@ -35,6 +35,20 @@ no majority has answered for 2 s, as when the predictor is cut off. All these ti
 - **Fail readiness from a pause until the next renewal.** That would have satisfied the test, but a client that sends without a probe would still get the 503.
 - **Always wait.** A predictor that is cut off would hold each request for 2 s, and a proxy would no longer fail over at once.
 
+## Runs after the fix
+
+These include [the fix of the harness](harness-stall-counted-as-timeout.md), and ran two or three at a time on four CPUs. The machine had a load of 130 to 580, and its host took up to 40% of the CPU time.
+The load was not the same as before the fix, and the worker's campaign was not run before it.
+
+| Run | Kept every promise |
+|---|---|
+| That of `test_worker_campaign.py` | 8 of 8 |
+| That of `test_campaign.py` | 5 of 7, and 0 of 6 before |
+| The scenario `isolated_predictor` | 0 of 1 |
+
+The three failures broke only P4, with no fault in effect, on most or all predictors at once, for 2 to 11 s. The logs show grantors that answered no round for 2 s, and in the campaigns also grantors
+that refused leases after a pause, [as they must](../../docs/concepts/identity.md#how-a-replacement-stops-its-original). No rule of a predictor can cover that: a campaign's lease is 2 s, and its processes must get a CPU within that time.
+
 ## Cost
 
 A predictor that cannot load, or that the grantors refuse, holds requests with a token for up to 2 s before its first 503, once for each lost lease. The SDK asks another predictor after 50 ms.
