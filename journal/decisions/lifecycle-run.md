@@ -36,3 +36,21 @@ nothing was lost, and every erasure was purged. But single predictors missed req
 
 **In the first two runs, the timeouts that were examined were the harness's own.** In those seconds its clients sent nothing, even a failed name lookup took 4 s, and the leader logged its progress every second. Disk searches
 held the GIL, and listings of processes and `sync` ran on the event loop. They moved to another process and to threads. No limit, rate or check changed, and the log now reports each stall of the clients.
+
+## After the fixes of availability
+
+These runs have the fixes of [the late models](../bugs/serving-growth-under-starvation.md), [the end of a lease](../bugs/serving-lease-ends-before-its-renewal.md) and
+[the harness's timeouts](../bugs/harness-stall-counted-as-timeout.md). All have seed 0. Other workloads shared the CPUs in each.
+
+| Phases | CPUs; load of the machine | Predictions that had to be answered | Of those, failed | Result |
+|---|---|---|---|---|
+| grow | 4; about 300, and the host took 25% | 2,520 | 0 | **Failed** P7 and the controls of the disk search: the new nodes were not all ready for 10 s within 180 s |
+| all | 32; 33 to 60 | 90,313 | 0 | Every promise held, with 1,862 erasures |
+| grow, without the fix of the late models | 4; 50 | 5,623 | 0 | Every promise held |
+| grow | 4; 75 | 6,244 | 0 | Every promise held |
+| grow, without that fix | 4; 93 | 5,729 | 0 | Every promise held |
+| grow | 4; 105 | 5,914 | 0 | Every promise held |
+
+In the complete run, none of 12,235 SDK predictions failed. The slowest took 0.43 s, the slowest direct answer 0.71 s, and the longest acknowledgment 17 s. Its clients logged no stall.
+
+The growths on four CPUs do not show what the fix of the late models gains, since both runs without it passed too. Only its scripted test does. A third pair was not run.
