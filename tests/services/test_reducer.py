@@ -37,6 +37,7 @@ from expunge.services.sums.prefetch import ModelPrefetcher
 from expunge.services.sums.protocol import GetModelPiece, GetSum, SumModels, VoterDelta
 from expunge.services.sums.stripes import StripeLayout, add_voter_checksums, encode_stripe
 from expunge.storage.objects.client import ObjectClient
+from expunge.storage.objects.protocol import ObjectRange
 from expunge.transport import rpc
 from expunge.transport.rpc import BulkRequest, RpcPool
 from tests.support.store_cluster import run_store_cluster
@@ -184,6 +185,24 @@ async def test_sum_reads_no_model_that_its_trainer_has_reported_to_any_reducer(s
     await wait_until_async(lambda: len(read_keys) == SHARD_COUNT)
     await shards.check_sums()
     assert sorted(read_keys) == sorted(voter.reference.key for voter in shards.voters.values())
+
+
+async def test_reads_of_swept_models_wait_for_no_slow_store_and_delay_no_other_sum(shards, monkeypatch):
+    disable_timeouts(monkeypatch)
+    swept_voters = list(shards.voters.values())
+    await shards.publish_models(range(SHARD_COUNT))
+    swept_keys, slow_port = {voter.reference.key for voter in swept_voters}, shards.cluster.nodes[5].get_port("store")
+    await wait_until_async(lambda: not any(map(shards.cluster.list_holders, swept_keys)))
+
+    async def delay_slow_store(pool, port, request):
+        if port == slow_port and isinstance(request, ObjectRange):
+            await asyncio.Event().wait()
+
+    intercept_calls(monkeypatch, delay_slow_store)
+    with pytest.raises(UnreadableModelsError) as error:
+        await shards.get_sum(0, swept_voters)
+    assert set(error.value.list_keys()) <= swept_keys
+    await shards.check_sums()
 
 
 async def test_prefetch_evicts_no_model():

@@ -64,7 +64,8 @@ class Reducer:
         self._pool = pool
         self._catalog = create_default_catalog(settings.config.get_specification())
         self._trials: dict[int, asyncio.Task[None]] = {}
-        self._objects = open_object_store(settings, pool)
+        # A lagging predictor asks for swept models, whose reads must not keep the slots from those of other sums.
+        self._objects = open_object_store(settings, pool, trusts_sweeps=True)
         self._models: ModelReader[Buffer] = ModelReader(self._objects.get, MAX_CACHED_MODEL_BYTES)
         self._ledger = NodeLedger(pool, open_quorum_view(settings), None)
         self._entries = EntryCache(self._ledger)

@@ -152,6 +152,9 @@ class ObjectDirectory:
             return False
         return True
 
+    def is_key_live(self, key: str) -> bool:
+        return self._references.is_known_live(key)
+
     def check_key_is_live(self, key: str) -> None:
         self._references.check_key_is_live(key)
 

@@ -17,7 +17,7 @@ from expunge.errors import (
     OverloadedError,
     UnavailableError,
 )
-from expunge.formats import ObjectReference
+from expunge.formats import ObjectReference, is_model_key
 from expunge.protocol import Request
 from expunge.services.readiness import Readiness
 from expunge.services.store.buffer_pool import Buffer
@@ -31,6 +31,7 @@ from expunge.storage.objects.protocol import (
     CacheObject,
     ConfirmCopies,
     CopySharedBuffer,
+    ModelSweptError,
     ObjectGroup,
     ObjectRange,
     ReportCorruptCopy,
@@ -128,7 +129,8 @@ class ObjectService:
         await self.is_swept.wait()
         data = await self._directory.read(request, IoClass.INGEST)
         if data is None:
-            raise NotFoundError(f"{self._node_name} has no valid copy")
+            is_swept = is_model_key(request.key) and not self._directory.is_key_live(request.key)
+            raise (ModelSweptError if is_swept else NotFoundError)(f"{self._node_name} has no valid copy")
         return memoryview(data)
 
     async def _cache_object(self, request: CacheObject) -> None:

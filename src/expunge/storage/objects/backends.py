@@ -27,8 +27,10 @@ def open_prefix_claim(settings: ProcessSettings) -> PrefixClaim | None:
     return PrefixClaim(config, settings.secrets, prefix_name) if config and prefix_name else None
 
 
-def open_object_store(settings: ProcessSettings, pool: RpcPool) -> ObjectStore:
-    cluster = settings.config.cluster
-    if bucket := open_bucket(settings):
-        return S3ObjectStore(pool, settings.node, settings.node_directory, cluster.nodes, bucket)
-    return ReplicatedObjectStore(pool, settings.node, settings.node_directory, cluster.nodes)
+def open_object_store(settings: ProcessSettings, pool: RpcPool, *, trusts_sweeps: bool = False) -> ObjectStore:
+    """See `ObjectClient.trusts_sweeps`."""
+    arguments = pool, settings.node, settings.node_directory, settings.config.cluster.nodes
+    bucket = open_bucket(settings)
+    client = S3ObjectStore(*arguments, bucket) if bucket else ReplicatedObjectStore(*arguments)
+    client.trusts_sweeps = trusts_sweeps
+    return client

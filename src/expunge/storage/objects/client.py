@@ -28,6 +28,7 @@ from expunge.storage.objects.interface import Buffer, compute_digest
 from expunge.storage.objects.io_classes import IoClass
 from expunge.storage.objects.protocol import (
     CacheObject,
+    ModelSweptError,
     ObjectRange,
     ReportCorruptCopy,
     create_write_request,
@@ -66,6 +67,8 @@ class ObjectClient(ABC):
     """Implements ObjectStore for the processes of `node`. A subclass decides where durable objects are."""
 
     def __init__(self, pool: RpcPool, node: NodeConfig, node_directory: str, nodes: Sequence[NodeConfig]) -> None:
+        # If true, the search for a model ends at the first store that has swept it, and so waits for no slow one.
+        self.trusts_sweeps = False
         self._pool = pool
         self._node = node
         self._directory = get_objects_directory(node_directory)
@@ -192,10 +195,14 @@ class ObjectClient(ABC):
         hedge_seconds = _READ_HEDGE_SECONDS + self._reading_bytes / EXPECTED_BYTES_PER_SECOND
         hedge_seconds = max(hedge_seconds, _HEDGE_TO_READ_TIME_RATIO * self._mean_read_seconds)
 
-        async def read_node(node: NodeConfig) -> memoryview:
+        async def read_node(node: NodeConfig) -> memoryview | None:
             call_time = time.monotonic()
             try:
                 data = await self._call(node, object_range, size, timeout_seconds)
+            except ModelSweptError:
+                if self.trusts_sweeps:
+                    return None
+                raise
             finally:
                 if time.monotonic() - call_time >= hedge_seconds:
                     self._pool.peers.report_degraded(node, "store")
@@ -214,6 +221,8 @@ class ObjectClient(ABC):
             raise ObjectUnavailableError(f"{key}: no reachable node has a valid copy; {quorum_error}") from None
         finally:
             self._reading_bytes -= size + _READ_OVERHEAD_BYTES
+        if copies[0] is None:
+            raise ObjectUnavailableError(f"{key}: the model has been swept")
         return copies[0]
 
     async def _call(

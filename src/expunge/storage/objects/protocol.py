@@ -8,6 +8,7 @@ import msgspec
 from expunge.catalog import Catalog, EnsembleDefinition
 from expunge.config import TrainingSpecification
 from expunge.data.objects.cleared_ranges import ObjectPatch
+from expunge.errors import NotFoundError
 from expunge.formats import Message, ObjectReference
 from expunge.protocol import Request, UnreadData
 from expunge.storage.objects.io_classes import IoClass
@@ -59,6 +60,12 @@ class CopySharedBuffer(Request[bool], frozen=True):
     descriptor: int
     # The random name of the memory file, since `descriptor` may have been closed and reused.
     name: str
+
+
+class ModelSweptError(NotFoundError):
+    """The store has no copy of a model, and its view shows that every store deletes it. No version will need it."""
+
+    code = "model_swept"
 
 
 class ObjectRange(BulkRead[memoryview], frozen=True):
