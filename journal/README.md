@@ -461,6 +461,7 @@ No program can decide these cases. Each entry has the argument.
 - [Two controllers that cannot do the work alternate as leader](bugs/leader-alternates-across-cut-link.md)
 - [Too many single erasures are delayed, and get no 429](bugs/erasure-overload-gets-no-429.md)
 - [A ledger that is slow for everybody costs the leader its term](bugs/leader-resigns-for-a-slow-ledger.md)
+- [One slow link stops the sums of all nodes](bugs/sums-slow-store-blocks-all-reducers.md)
 - [Queued status requests overload each new leader](bugs/leader-status-backlog.md)
 - [Four large ensembles crash every leader](bugs/leader-transaction-limit.md)
 - [A leader that nobody can call is never replaced](bugs/leader-unreachable.md)
