@@ -42,22 +42,27 @@ operator's commands on real processes. "Not checked" means that only the project
 
 ## Added in 0.8.0
 
-[One check](scale-and-models-check.md#new-promises) lists those of agents, labels and neural models. [A second](operations-and-pipelines-check.md) covers these.
+[One check](scale-and-models-check.md#new-promises) lists those of agents, labels and neural models. [A second](operations-and-pipelines-check.md) and [a third](last-promise-check.md) cover these.
 
 | Promise | Check |
 |---|---|
 | A job or a gateway that reads only a part of a large ledger entry applies the same tombstones. | History |
-| A purge in place leaves no byte of an erased record, and loses no other, also after a power loss. | History |
+| A purge in place leaves no byte of an erased record, and loses no other, also after a power loss. | History, with kills and power losses at each of its steps |
 | A volume counts as replaced only once its node's name runs on another. Seeds never found a second cluster. | Scenario, for duplicate names only |
 | With `per_item`, each valid item is applied, no invalid one is, and each gets its result in order. | Scenario |
 | `expunge consume` commits a message only once it is durable or dead-lettered. A repeat changes nothing, and its log has no id. | Scenario, on a mock broker |
-| The feed has every erasure in each state at least once, from any cursor, across failovers and recoveries. | Scenario |
+| The feed has every erasure in each state at least once, from any cursor, across failovers and recoveries. | History for failovers; scenario for recoveries |
 | Secrets rotate without a restart or a failed request, and a revoked token is refused on open connections. An erasure keeps its caller and reference, which no log has. | Scenario |
-| gRPC has the scores, the version order and the tokens of HTTP. | Scenario, without TLS |
-| A killed backup damages no other in its bucket. After a successful one, no user remains who was erased more than `--keep-days` before. | Scenario |
+| gRPC has the scores, the version order and the tokens of HTTP. | History, under TLS |
+| A killed backup damages no other in its bucket. After a successful one, no user remains who was erased more than `--keep-days` before. | History; scenario |
 | Two releases run together. Before the finalization the old one reads everything, and after it the old one is refused. | History; scenario |
-| No erasure is acknowledged while a long lease may still serve its records. | Scenario |
+| No erasure is acknowledged while a long lease may still serve its records. | History, with changes of the quorum; scenario |
 | An overload of erasures gets 429 before the acknowledgment. | Scenario |
+| A predictor with a long lease stops before an erasure's deadline, also without a leader. | History |
+| An incremental backup restores every record that was acknowledged before it started, less every erased one. | History, as a copy |
+| A volume that the policy has declared destroyed sweeps before it serves, and catches up before it votes. | History |
+| A replaced cluster stops once it can list the claims, even if it cannot read the claim or its own ledger. | Scenario |
+| For 2 s after its lease has ended, a predictor that reaches the grantors lets requests wait for the next one. | History, as a part of P4 |
 
 ## Where the manual promises less than the brief
 
@@ -65,5 +70,7 @@ operator's commands on real processes. "Not checked" means that only the project
 - P2 and P3 after a rollback of every disk need an archive that the rollback did not include.
 - During an outage of the archive, an erasure leaves every prediction by its deadline, but is not acknowledged.
 - P4 does not hold after a restore, or in the cases that [Guarantees](../../docs/guarantees.md) lists.
+- With a long lease, an erasure is enforced by its deadline, but may be acknowledged after it.
+- A replaced cluster keeps serving while it cannot list its archive, or has no running controller.
 - The 15 minutes start when the cluster first receives the request.
 - An erasure does not reach source files, backups, exports, copies of the cluster or scores that were already returned.
