@@ -222,6 +222,7 @@ before the split into subpackages.
 - [The independent test of replacements](decisions/identity-test.md)
 - [The independent check of agents, overlays, labels and neural models](decisions/scale-and-models-check.md)
 - [The independent check of operations, pipelines and the faster purge](decisions/operations-and-pipelines-check.md)
+- [The independent check of gRPC, the feed, backups, volumes and the long lease under faults](decisions/last-promise-check.md)
 
 ## Measurements of earlier versions
 
