@@ -244,7 +244,6 @@ before the split into subpackages.
 - [A third copy that is still being written makes the health `degraded`](bugs/status-copy-in-flight-degrades.md)
 - [A predictor that lags waits for etcd while the leader's node is frozen](bugs/serving-lagging-predictor-waits.md)
 - [On a slow link, a replaced node's trainers delay its readiness](bugs/store-trainers-delay-catch-up.md)
-- [After a restore, the health ignores the shards that await their retrain](bugs/status-healthy-below-floor-after-restore.md)
 
 ## Stated limits
 
@@ -255,6 +254,7 @@ No program can decide these cases. Each entry has the argument.
 
 ## Fixed bugs
 
+- [After a restore, the health ignores the shards that await their retrain](bugs/status-healthy-below-floor-after-restore.md)
 - [The scrub of a large block of the archive costs an election, in every term](bugs/archive-scrub-costs-elections.md)
 - [A wave of 500,000 accounts on 48 machines overloads the ledger](bugs/ledger-large-wave-overloads-reads.md)
 - [A paused original serves for one lease after its replacement has erased a user](bugs/identity-paused-original-serves.md)

@@ -1,6 +1,6 @@
 # After a restore, the health ignores the shards that await their retrain
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -10,11 +10,10 @@ Status: open.
 
 `below_vote_floor` counts only the shards with a `training_count`, so that a first import is no problem. A restore resets that count, so its dropped shards look like new ones. 0.7.0 counts in the same way.
 
-## The likely fix
+## Fix
 
-A restore keeps `slice_count`, which `no_voters` already uses to tell the two cases apart. Counting the shards with either would do. It was not applied, because it changes the health after every restore, and
-the whole suite could not be repeated for it before the release.
+A restore keeps `slice_count`, which `no_voters` already uses to tell the two cases apart. The floor now counts the shards with either. Only a training or a restore sets it, so a first import is still no problem.
 
 ## Tests
 
-- `tests/control/status/test_health_verdict.py::test_restored_cluster_is_below_the_vote_floor_until_it_is_retrained` (expected to fail)
+- `tests/control/status/test_health_verdict.py::test_restored_cluster_is_below_the_vote_floor_until_it_is_retrained`

@@ -37,3 +37,16 @@ Recall stayed above 99% through the loss of the leader. That supports the explan
 
 **The question, written before the run:** how long does a wave take with one link at 20 Mbit/s, which has not been measured at this size? And does the lost zone meet its target now that the benchmark's client fails over as the SDK does?
 Both need separate links. The run is also the first of the shorter publication on real machines, before a run of `large` depends on it.
+
+c8f045da, 45 core-hours. **It passed every check,** and no prediction of the first driver took over 0.4 s. The hosts took 27% of the nodes' CPU time in the first wave, and up to 61% on one, so its times do not compare with those above. The import took 234 s.
+
+| Fault | Shape | Recovery, s | One erasure acknowledged, p50, s: before the wave; in it |
+|---|---|---|---|
+| None | New | 5.2 | 0.41; 1.16 |
+| One link at 20 Mbit/s, from a minute before the wave | Adjacent | **50.7** | 11.8; 30.7 |
+| The leader's zone, 5 of 16 nodes, is cut off 1.6 s into the wave, for 52 s | Uniform | **11.7**; 11.2 on the cluster's clock | 0.69; 2.98 |
+
+- **The slow link found [a bug](../bugs/sums-slow-store-blocks-all-reducers.md) that no local test had.** The wave's jobs had ended after 6.5 s, but most predictors loaded no version for 16 s at a time, and two healthy ones refused requests. Five nodes
+  with small data had taken 4.9 s. Before the wave I also extracted a trace on every node, which takes a core for a few seconds. I lifted the limit after four minutes, when the purge had not ended.
+- **The client no longer adds to the zone's time.** The target of 9 s is still missed. This wave has no trace, so the shares of the election, the lost jobs and the hosts are not known.
+- **Without a fault,** slots spent 40% of their time on writes to other machines and reads from them, 16% waited for the admission, and 7% computed. Three machines had lost over half of their CPU time to the host, and a job waits for its stores.

@@ -116,9 +116,6 @@ def test_restored_cluster_without_voters_is_down():
     assert get_verdict(driver) == ("down", ["no_voters"])
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/status-healthy-below-floor-after-restore.md"
-)
 def test_restored_cluster_is_below_the_vote_floor_until_it_is_retrained():
     driver = ControlDriver(deadline_seconds=900)
     driver.erase(*range(5), waited_seconds=880)

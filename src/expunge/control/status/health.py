@@ -195,8 +195,8 @@ def _list_erasure_problems(status: ClusterStatus) -> Iterator[Problem]:
 def _list_shard_problems(status: ClusterStatus) -> Iterator[Problem]:
     nonempty_shards = [shard for shard in status.shards if shard.state != "empty"]
     # A shard that awaits its first training was never dropped, and a first import can take days.
-    trained_count = sum(shard.training_count > 0 for shard in nonempty_shards)
     # A restore resets `training_count`, and keeps `slice_count`.
+    trained_count = sum(bool(shard.training_count or shard.slice_count) for shard in nonempty_shards)
     is_new = not any(shard.training_count or shard.slice_count or shard.error for shard in status.shards)
     if not nonempty_shards:
         yield create_problem("no_records", "The cluster has no records. Predictions fail until some are imported.")
