@@ -286,8 +286,10 @@ The order made it worse. The fault campaigns are among the longest tests, so by 
 | No limit | 20 to 35% | Much | Median 511, up to 1,586 | 208 of 6,756 tests after 7 minutes, with 14 failures and 18 errors; stopped |
 | Priority, order and a first load limit | 20 to 35% | Much, at a higher priority than the trainers | 100 to 400 | 4% of the tests after 18 minutes, with failed campaigns; stopped |
 | The present load limit | 16% on average, 33% at first | Little | Median 84, up to 584 | 18 min 38 s. No test failed by timing; two failed on any machine, by changes of that hour. |
+| All changes below, at 1de1eae7 | 1% | About 15% of the CPU time | Mostly 60 to 170 | Passed in **15 min 36 s**, with 314 CPU-minutes in the samples |
 
 The third run had far less other work, so these rows do not isolate the limit's effect. Its simulations took 71 CPU-minutes instead of 42. Side by side, their code is only 3% slower than before, so the cores were about 1.6 times slower.
+They took 67 in the fourth run. After they had ended, that run was 11 to 16% idle for five minutes while about 10 workers waited, so the limit cost roughly 40 s. A lower threshold of idle time might regain that, and was not tried.
 
 ### Changes to the schedule
 
