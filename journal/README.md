@@ -79,6 +79,7 @@ before the split into subpackages.
 - [The wide profile on separate machines](decisions/wide-runs.md)
 - [The large profile](decisions/large-runs.md)
 - [Where a large wave's time goes](decisions/large-time-breakdown.md)
+- [One machine: 0.8.0 against 0.7.0, the first version and Vowpal Wabbit](decisions/medium-release-0.8.0.md)
 - [The production profile in 0.8.0](decisions/production-runs.md)
 - [Segment format](decisions/segment-format.md)
 - [Checkpoint format](decisions/checkpoint-format.md)
