@@ -244,6 +244,7 @@ before the split into subpackages.
 - [A request can make an unpromoted plug-in stop a predictor](bugs/serving-candidate-crashes-predictor.md)
 - [A third copy that is still being written makes the health `degraded`](bugs/status-copy-in-flight-degrades.md)
 - [A predictor that lags waits for etcd while the leader's node is frozen](bugs/serving-lagging-predictor-waits.md)
+- [A predictor whose sums are late is left behind, and refuses requests](bugs/serving-late-sums-refuse-requests.md)
 - [On a slow link, a replaced node's trainers delay its readiness](bugs/store-trainers-delay-catch-up.md)
 
 ## Stated limits

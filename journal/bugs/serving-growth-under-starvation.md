@@ -33,6 +33,8 @@ The attempt runs in the task of the load, and a timer starts the second task. A 
 The other candidate, to leave a node out of the sums until it is ready, was not tried. It needs each node's readiness in the version updates. So a version that differs in too many models for
 anything but a whole sum can still wait for a node that is starting, until that node's calls are late and go to a substitute.
 
+A later growth on busy CPUs [still left a predictor behind](serving-late-sums-refuse-requests.md), because neither way finished in time.
+
 ## Tests
 
 - `tests/services/test_sum_distribution.py::test_late_changed_model_is_used_while_the_whole_sum_is_slower`, and the three that follow it

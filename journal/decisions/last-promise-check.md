@@ -62,3 +62,33 @@ The stalls also thinned these histories: in one fault of 40 s, the worker was as
 
 **Seed 11007 ran three times.** At 131fdefe, a restarted node's process ended without any output. The recorder had forked beside gRPC's threads, which is the probable cause, and it no longer does. The second run was stopped to free the machine.
 Neither was checked.
+
+## Eleven histories at once
+
+These ran at f7a2de72 on 32 CPUs, in 401 s, at load averages of 75 to 120. **None showed a loss or a wrong answer. Two reported P4**, which is [an open bug](../bugs/serving-late-sums-refuse-requests.md). No seed was repeated.
+
+| Seed | Cluster | Faults or steps | Acknowledged erasures | Result |
+|---|---|---|---|---|
+| 12001 | `faults.lifecycle`: seven nodes join, and seven are drained | 8 | 585 | **P4:** 12 predictions at one node. |
+| 12002 | The same: a rotation of every secret, and an upgrade | 7 | 728 | Every promise held. |
+| 12003 | Shipped defaults, padded records, corrections | 20 | 515 | Every promise held. |
+| 12004 | Five nodes in three zones, ensembles, a worker | 16 | 486 | Every promise held. |
+| 12005 | Damage, slow faults and agents | 12 | 246 | Every promise held. |
+| 12006 | S3; the loss of the leader, of the metadata and of all disks | 7 | 335 | Every promise held. |
+| 12007 | Ensembles; a backup and two rollbacks of every disk | 7 | 350 | Every promise held. |
+| 12008 | gRPC, the feed, backups and two restores; labels | 7 | 252 | No violation. |
+| 12009 | Returning volumes | 2 | 389 | No violation. |
+| 12010 | A long lease | 3 | 257, 11 of them after the deadline | No violation. |
+| 12011 | A tiny transformer, S3 | 5 | 73 | **P4:** one prediction. |
+
+## A changed fault test
+
+Since db715aa6, a stall of the harness's event loop counts as 0.25 s of a call's timeout at most. This check read that change and its tests, and planted no fault against it. The limit of 2.5 s is unchanged while the harness runs.
+A predictor that is late during such a stall now gains the stall's length, less 0.25 s. Before, the harness reported every predictor then, late or not.
+
+## Not covered
+
+- The paths of large clusters and waves: only seed 12001 had over five nodes, and every run had few shards and short lists.
+- A real replacement beside an unreadable claim, and a restore with `--replace` from a bucket. The feed across a recovery was left to the earlier scenario.
+- Returning volumes with five members or with S3. The availability of a worker with a long lease.
+- The weights of neural models or of several labels in checkpoints and buffers after a purge. Identity, but for the claims above and the restores.
