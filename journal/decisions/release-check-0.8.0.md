@@ -4,9 +4,9 @@ A model that wrote none of the code made these checks, on three CPUs of a satura
 
 ## Installation and the manual's commands
 
-At c8f045da, `scripts/demo` passed in a fresh clone, and `expunge demo` from a wheel. The wheel then ran about 60 commands of the README and the manual: import, export, erasure lists, receipts (also with
+At c8f045da, `scripts/demo` passed in a fresh clone, and `expunge demo` from a wheel. At 580ad1ed it passed from a git URL, with the extra `kafka`. The wheel ran 51 commands of the README and the manual: import, export, erasure lists, receipts (also with
 OpenSSL), reports, ensembles, thresholds, tokens, a rotation, a backup, a copy, `--from-disks`, `--moved`, a replacement and `plan`. Each did what its page says, with one exception:
-[the health after a restore](../bugs/status-healthy-below-floor-after-restore.md). The pages on several machines, systemd, S3, Kafka, PyTorch and Kubernetes were read, and not run.
+[the health after a restore](../bugs/status-healthy-below-floor-after-restore.md), which is now fixed. `scripts/test` was left to CI. The pages on several machines, systemd, S3, Kafka, PyTorch and Kubernetes were read, and not run.
 
 The chart's Services and pods and the image expose the gRPC port, and the image has the extra `kafka`. The image was not built again.
 
@@ -22,6 +22,33 @@ Of the bugs of 0.7.0 that concern availability and clarity, each has a test of i
 
 A search for repeated blocks of six lines found 26 pairs with identical text in the source. The pairs that were read are imports, signatures and fields, such as the two encoders of an inference, which already share their logic, and
 the blocking and asynchronous forms of one call. None was changed.
+
+## Earlier formats
+
+The directories, backups and receipts of the formats 1 to 7 opened after the first ensemble had stopped being a special case: 28 tests of `tests/compatibility/` passed at c8f045da, although their checkout moved to a later commit
+meanwhile. The upgrades from the real programs of earlier releases were left to CI.
+
+## The reproductions of 0.3.0
+
+Of the 154 scripts that had shown the bugs of 0.3.0, **151 no longer show theirs**. About 70 ran at 36e7e1b1, and the rest at 15474469 or 1de1eae7. They needed [the earlier ports](operations-and-pipelines-check.md#the-reproductions-of-030) again.
+
+| Script | Result |
+|---|---|
+| `restarted_grantors_stop_predictions` | **Shows its bug**, which is [a known issue](../bugs/serving-restarted-grantors.md). |
+| `http_erasure_misses_damaged_id` | No longer applies. It stores `2201.0` with `verbatim_ids`, which now declares another user, and `erase 2201` exits with 3. |
+| `voter_pages_exceed_transaction_limit` | **Not run.** It has the same bug and trigger as the next script, with `logistic` in place of a plug-in. |
+| `large_ensembles_crash_leader` | Decided, with a longer timeout for its set-up. Its 16,384 shards trained in 583 s, the erasure of 700 users was committed, and no controller crashed. |
+
+Five scripts that had no longer applied now have a port, and pass:
+
+| Script | Port | Result |
+|---|---|---|
+| `crashing_jobs_are_not_reported` | The plug-in counts its own crashes. | 27 crashes, and the health had `jobs_failing`. |
+| `rollback_across_directory_move`, `snapshot_elsewhere_ignores_absent_archive` | `--moved` | Neither serves the erased user. |
+| The two `rehearsal_on_removed_nodes_...` | `--copy`, and an id of its own | The original keeps every record and object. |
+
+Seven scripts first ran into a timeout at a load of 100 to 950, while the host took up to 40% of the CPU time, and passed when they were repeated with less load. One of them, `wave_deadlocks_trainers_after_corrections`, had
+reported its bug: a purge took over 60 s, but no job was stuck. Another, `concurrent_sdk_erasures_time_out`, exceeded its 200 s twice, and took 95 s alone. So these show correctness, and no margin of time.
 
 ## Serving, against 0.7.0
 
