@@ -2,7 +2,7 @@
 
 With one node's link at 20 Mbit/s, most predictors loaded no version for 16 s at a time, and two healthy ones refused requests.
 
-Status: fixed. The cause below has a test. The run that showed it has not been repeated.
+Status: fixed. It was reproduced and checked on one machine. The run on 16 machines has not been repeated.
 
 ## Found by
 
@@ -27,6 +27,19 @@ Reads already failed at once for a store that has missed four pings in a row. Th
 ## Fix
 
 A store that lacks a model says whether its view shows the model as garbage. A reducer ends its search at that answer. Other readers still ask every store.
+
+## Measured
+
+`journal/experiments/slow_link_wave.py 8 256 8000`, with 600,000 records, 2,000 more and two individual erasures a second, and a wave of 10,000. The code before and after the fix ran side by side on 16 CPUs each, once. These are the
+leader's stage metrics after about 140 s.
+
+| Mean s | Before | After |
+|---|---|---|
+| The stage `load` of about 270 individual erasures | 2.31 | 0.02 |
+| Their stage `leases` | 0.25 | 0.17 |
+| The wave: `slot`; `job`; `serving` | 2.7; 1.1; 9.1 | 1.1; 1.1; 0.16 |
+
+Neither benchmark had ended by then, so the predictions and the scores were not checked. Both were presumably waiting for the purge on the slow node; that was not looked at.
 
 ## Tests
 
