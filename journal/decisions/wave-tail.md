@@ -88,6 +88,16 @@ late, and a substitute read all 85 of that node's models from other nodes, in 0.
 | A repeated announcement reuses its tuples | Ten repetitions of 1,800 models leave 1,900 new objects in place of 5,500. Each predictor had a collection of 40 ms about every 8 s. Whether this ends those is not known |
 | A reducer caches the hash of a voter | It computed each four times. Not timed |
 
+## The fleet afterwards
+
+`benchmarks/fleet.py --quorum-cpus 7` at b601d431, three runs on an otherwise idle virtual machine with 32 cores. They were not alternated with older code, and stand-ins compute no sum, so most changes above do not show here.
+
+| Acknowledgment p50, s | The leader, cores | 500,000 accounts, s | 5,000,000 accounts, s | Wait without a token, ms |
+|---|---|---|---|---|
+| 0.71, 0.91, 0.51 | 0.98, 0.99, 0.96 | 3.8, 4.1, 3.3 | 15.1, 14.9, 19.6 | 13.3, 12.9, 13.3 |
+
+The one [earlier run](leader-thread.md#the-fleet) had an acknowledgment of 0.50 s. The leader's thread is still saturated. Whether the code or the machine made two of these runs slower is not known.
+
 ## What stands in the way
 
 - **The slowest machine.** An acknowledgment needs every predictor with a lease, and a whole sum every owner. On the machines above, the last predictor alone costs 0.2 s more than the 90th percentile, so the target of 0.15 s is out of
