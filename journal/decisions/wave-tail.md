@@ -96,7 +96,7 @@ late, and a substitute read all 85 of that node's models from other nodes, in 0.
 |---|---|---|---|---|
 | 0.71, 0.91, 0.51 | 0.98, 0.99, 0.96 | 3.8, 4.1, 3.3 | 15.1, 14.9, 19.6 | 13.3, 12.9, 13.3 |
 
-The one [earlier run](leader-thread.md#the-fleet) had an acknowledgment of 0.50 s. The leader's thread is still saturated. Whether the code or the machine made two of these runs slower is not known.
+The first two runs passed every check. My timeout ended the third after its last wave, before its final checks. The one [earlier run](leader-thread.md#the-fleet) had an acknowledgment of 0.50 s. The leader's thread is still saturated. Whether the code or the machine made two of these runs slower is not known.
 
 ## What stands in the way
 
