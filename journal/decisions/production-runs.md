@@ -50,3 +50,7 @@ c8f045da, 45 core-hours. **It passed every check,** and no prediction of the fir
   with small data had taken 4.9 s. Before the wave I also extracted a trace on every node, which takes a core for a few seconds. I lifted the limit after four minutes, when the purge had not ended.
 - **The client no longer adds to the zone's time.** The target of 9 s is still missed. This wave has no trace, so the shares of the election, the lost jobs and the hosts are not known.
 - **Without a fault,** slots spent 40% of their time on writes to other machines and reads from them, 16% waited for the admission, and 7% computed. Three machines had lost over half of their CPU time to the host, and a job waits for its stores.
+
+## The released code
+
+**The question, written before the run:** does the fix for the slow link hold on the machines that showed the bug, and what does a wave without a fault take after the last changes? The local reproduction had eight nodes on one machine, and did not finish.
