@@ -140,3 +140,19 @@ Recall stayed above 99%, the scores equalled independent training, and all audit
 
 **The question, written before it:** what do [the deeper queues](wave-slots.md) and [the shorter end of a wave](wave-tail.md) gain on real machines, and does the profile pass every check once the load waits for its connections?
 The queues deepen only from 256 slots, and the models of both changes lack real links and hosts.
+
+3a853fcb, 210 core-hours with the lost zone below. The 22 drivers were those of 28 with the least steal time. **It passed every check.** The slowest prediction took 0.77 s. Recall stayed above 99%, the scores equalled independent training, and all audits matched.
+The load generator now makes three attempts, as the SDK does, and starts after its handshakes, so passing the check of 1 s is no gain of the product. The import took 300 s.
+
+| 500,000 accounts | New | Adjacent | Uniform |
+|---|---|---|---|
+| **Recovery**, s | 7.1 | **8.6** | 8.4 |
+| Purged, s | 30 | 138 | 184 |
+| One erasure acknowledged, p50, s: before the wave; in it | 0.65; 1.91 | 0.75; 1.61 | 0.62; 1.63 |
+
+**Every wave was slower than in the sixth run.** So were the machines: the unchanged kernel needed 44% more CPU time. The two runs show no gain of the changes between them, and do not rule out a loss, above all with new accounts.
+The purges took up to twice as long, which the machines do not fully explain; rarer sweep rounds are one untested candidate. [The breakdown](large-time-breakdown.md) has the rest. Alternating the two commits on the same machines would have
+settled it, and the budget did not allow that.
+
+**The leader's zone cut off: 13.1 s.** On the same cluster, `repeat_waves.py` sent another uniform wave, and 16 of the 48 nodes were cut off between 0.4 and 1.8 s into it. No prediction failed or took over 0.5 s at the other 21 drivers, and the first one's history passed its checks.
+It is no valid result: there was no purge, comparison of scores or audit, and the load was only 31,000 predictions a second, because `prediction_load.py` divided my rate by the profile's number of drivers.

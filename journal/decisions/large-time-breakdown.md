@@ -112,6 +112,8 @@ The limit includes those repeated jobs, which are 5 to 9%.
 
 | Single requests, ms: p50; p99 | New | Adjacent | Uniform |
 |---|---|---|---|
+| A prediction of the first driver, in the wave | 6; 209 | 14; 216 | 11; 216 |
+| One erasure acknowledged, in the wave (the slowest of 23 to 31) | 1,909; 2,294 | 1,612; 4,214 | 1,630; 2,244 |
 | A job's CPU time | 29; 66 | 166; 304 | 164; 274 |
 | A job from its dispatch to its trainer | 180; 449 | 122; 540 | 180; 485 |
 | A job from its receipt to its end, in a longer queue | 380; 1,764 | 1,302; 4,348 | 1,331; 4,146 |

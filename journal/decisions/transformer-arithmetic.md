@@ -74,7 +74,7 @@ a tuned PEFT loop and 8 times a plain one. An earlier single round gave 2.5 to 4
 
 ## The GPU
 
-**Nothing ran on a GPU,** since none could be had. Seven requests for an H200 over 90 minutes got no machine either. A trainer that has never run cannot promise identical bits, on which exact forgetting's audit depends, so **it was removed**, and `transformer`
+**Nothing ran on a GPU,** since none could be had. Seven requests for an H200 over 90 minutes got no machine either, nor did six more on the day of the release. A trainer that has never run cannot promise identical bits, on which exact forgetting's audit depends, so **it was removed**, and `transformer`
 refuses `device = "cuda"`. Commit 8bf72f01 has it: `cuda_*.py`, `test_cuda_step.py` and `benchmarks/transformer_gpu.py`. Slots keep their devices, for plug-ins. What is known of it:
 
 - Every kernel compiles for sm_90 with Triton 3.6, and in the interpreter a step's gradient is within 1% of the CPU's on a small random encoder. The CUDA graph, the streams and bfloat16 never ran.

@@ -6,6 +6,7 @@ import pytest
 
 from expunge.control.state.write_batch import Changes
 from expunge.errors import UnavailableError
+from expunge.storage.compression import decompress_bytes
 from expunge.storage.metadata.commit_log import (
     MAX_PART_BYTES,
     CommitLog,
@@ -152,3 +153,9 @@ async def test_only_one_of_two_concurrent_restores_writes_objects_and_commits():
     await CommitLog(store, await read_position(store)).stop_serving()
     with pytest.raises(LeadershipLostError):
         await first.replace_state(100, Changes({"key": b"value"}, {}))
+
+
+def test_value_that_0_8_0_compressed_is_readable():
+    """The fixture of format 7 has no entry or archive file that is large enough to be compressed."""
+    stored = bytes.fromhex("000000000000025828b52ffd6058016d000030726573756c7401004f529522")
+    assert decompress_bytes(stored) == b"result" * 100
