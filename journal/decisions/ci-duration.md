@@ -341,3 +341,8 @@ The old and the new version ran at the same time on the same four cores.
 | Forking supervisors and their fork servers from a process of the test run | The only change that could save a quarter. All nodes would share one hash seed and every import, which would hide two kinds of bug. Not built. |
 | Forking only the commands | They are 4% of the sampled time. |
 | Skipping Numba's registries when a kernel comes from the cache | 16% of a fork server's start, and so about 3% of a run. It is still private code. |
+
+### On an idle machine, with the load limit
+
+fe843b56 passed in **12 min 42 s**, with 298 CPU-minutes and 1% steal time. The cores were 91% busy, so the limit on the load explains at most a minute. The simulations took 66 CPU-minutes where they had taken 42, so these cores are
+the slower kind, on which 10 minutes need a fifth less work.

@@ -219,3 +219,8 @@ The original assertion contradicts a deliberate fix in each case.
 
 - Added files, later commits, and changes that other commits made in other test directories, such as `tests/system/` and `tests/deploy/`.
 - The two sections above rest on reading alone. No fault campaign was run, and the `many-shards` benchmark has not run with the new recall reference.
+
+## The reviewer's own changes
+
+Another model read the diffs of 1d0aaccc, and of `tests/support/machines.py` in 3f6a8db0. `test_rotation.py` and `test_checkpoint_durability.py` only gain assertions. `fill_waiting_requests` now continues past one kind of 429, so it sends more; that fault was not run.
+`setpriv` gives a node the same group as before. The new modes of `faults/replay` are opt-in, and have had no second reader.

@@ -54,3 +54,19 @@ c8f045da, 45 core-hours. **It passed every check,** and no prediction of the fir
 ## The released code
 
 **The question, written before the run:** does the fix for the slow link hold on the machines that showed the bug, and what does a wave without a fault take after the last changes? The local reproduction had eight nodes on one machine, and did not finish.
+
+fe843b56, 40 core-hours. **It passed every check.** The hosts took 10 to 18% of the CPU time in the two traced waves. The kernel needed 85 ms for a job, which for a shard of `large` would be 71 ms, so these were slow machines too. The import took 222 s.
+
+| 50,000 accounts | New | Adjacent | Uniform |
+|---|---|---|---|
+| **Recovery**, s | 4.1 | 3.8 | **4.3** |
+| Purged, s | 15 | 55 | 68 |
+| One erasure acknowledged, p50, s: before the wave; in it | 0.32; 0.55 | 0.28; 0.44 | 0.29; 0.50 |
+| Last job ended: half of the machines; 90%; the last | 2.99; 3.30; 3.36 | Not traced | 3.23; 3.59; 3.60 |
+| A slot until the 90%: computing or runnable; waiting for other machines; for the leader or the admission; no job left | 16; 40; 18; 22% | | 67; 3; 8; 14% |
+
+The uniform wave is now bound by its jobs' CPU time, and 0.7 s follow the last. **New accounts took 4.1 s, and 5.2 s in the run before, where the first run had 2.4 s.** In both, slots waited 40% of the time for writes to and reads from other machines. The first run has no
+trace and had other hosts, so a loss from the changes in between is not excluded.
+
+**One link at 20 Mbit/s: 5.2 s, where it took 50.7 s before the fix.** That was a further adjacent wave from `repeat_waves.py` at the full load, a minute after the link was limited. Single erasures took 0.33 s before it and 0.70 s in it, and every prediction was answered within 1 s.
+It has no purge, comparison of scores or audit. The slow node itself stopped reporting and fell behind with its copies, and 133 erasures were not purged after 81 s.
