@@ -346,3 +346,10 @@ The old and the new version ran at the same time on the same four cores.
 
 fe843b56 passed in **12 min 42 s**, with 298 CPU-minutes and 1% steal time. The cores were 91% busy, so the limit on the load explains at most a minute. The simulations took 66 CPU-minutes where they had taken 42, so these cores are
 the slower kind, on which 10 minutes need a fifth less work.
+
+d95b7f21, with the same source, took about 11 minutes and failed two tests by rare races:
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| `database is locked` on a new SQLite file | A product bug: SQLite applies no busy timeout when two connections switch a file to WAL mode at once. Six connections hit it for 8 of 200 new files. | The setup is repeated within that timeout. A test holds the lock. |
+| `test_pages_of_large_values_stay_small` counted a sixth reply, of 37 bytes, for the second time | It patches the class, so it also saw the calls of other tasks, presumably a probe. | It counts the calls of its own task, with the same assertions. Nobody else has reviewed that. |

@@ -58,11 +58,12 @@ async def test_pages_of_large_values_stay_small(store, monkeypatch):
     expected_entries = [(f"log/{index:02}", bytes(MAX_PART_BYTES if index < 12 else 1)) for index in range(40)]
     for key, value in expected_entries:
         await write_with_retries(store, {key: value})
-    reply_sizes, call_hedged = [], EtcdConnection.call_hedged
+    reply_sizes, call_hedged, test_task = [], EtcdConnection.call_hedged, asyncio.current_task()
 
     async def record_reply_size(connection, call):
         reply = await call_hedged(connection, call)
-        reply_sizes.append(reply.ByteSize())
+        if asyncio.current_task() is test_task:  # Other tasks of this process probe the members.
+            reply_sizes.append(reply.ByteSize())
         return reply
 
     monkeypatch.setattr(EtcdConnection, "call_hedged", record_reply_size)

@@ -2,9 +2,12 @@
 
 import asyncio
 import random
+import sqlite3
+from contextlib import closing
 
 import pytest
 
+from expunge.storage.metadata import sqlite_metadata
 from expunge.storage.metadata.etcd_metadata import RANGE_PAGE_SIZE
 from expunge.storage.metadata.interface import MAX_TRANSACTION_BYTES, MAX_TRANSACTION_OPERATIONS
 from expunge.storage.metadata.sqlite_metadata import SqliteMetadataStore
@@ -114,3 +117,16 @@ async def test_transactions_at_the_limits_succeed_and_larger_ones_are_refused(st
         await store.compare_and_write({}, {"a": bytes(MAX_TRANSACTION_BYTES)})
     with pytest.raises(ValueError, match="deleted range"):
         await store.compare_and_write({}, {"b": b""}, [("a", "c")])
+
+
+async def test_new_sqlite_file_is_opened_while_another_connection_writes_it(tmp_path, monkeypatch):
+    """SQLite refuses the switch to WAL mode at once, without its busy timeout, if another connection has that lock."""
+    monkeypatch.setattr(sqlite_metadata, "BUSY_TIMEOUT_SECONDS", 60)
+    path = tmp_path / "metadata.sqlite3"
+    with closing(sqlite3.connect(path, isolation_level=None)) as other_connection:
+        other_connection.execute("BEGIN IMMEDIATE")
+        store = sqlite_metadata.SqliteMetadataStore(path)
+        write = asyncio.create_task(store.compare_and_write({}, {"a": b"1"}))
+        await asyncio.sleep(0.2)
+    assert await write and await store.read(["a"]) == [b"1"]
+    await store.close()

@@ -6,6 +6,7 @@ In WAL mode a reader sees every commit that preceded it and never waits for the 
 import asyncio
 import contextlib
 import sqlite3
+import time
 from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -15,6 +16,7 @@ from expunge.errors import UnavailableError
 from expunge.storage.metadata.interface import check_read_limits, check_write_limits
 
 BUSY_TIMEOUT_SECONDS = 1.0
+_SETUP_RETRY_SECONDS = 0.01
 _SETUP_SCRIPT = """
 PRAGMA journal_mode = WAL;
 PRAGMA synchronous = FULL;
@@ -24,6 +26,19 @@ CREATE TABLE IF NOT EXISTS entries (key TEXT PRIMARY KEY, value BLOB NOT NULL);
 """
 
 Result = TypeVar("Result")
+
+
+def _set_up_database(connection: sqlite3.Connection) -> None:
+    """SQLite does not apply its busy timeout when two connections switch a new file to WAL mode at once."""
+    deadline = time.monotonic() + BUSY_TIMEOUT_SECONDS
+    while True:
+        try:
+            connection.executescript(_SETUP_SCRIPT)
+            return
+        except sqlite3.OperationalError as error:
+            if error.sqlite_errorcode != sqlite3.SQLITE_BUSY or time.monotonic() >= deadline:
+                raise
+        time.sleep(_SETUP_RETRY_SECONDS)
 
 
 class _ConnectionThread:
@@ -46,7 +61,7 @@ class _ConnectionThread:
             if self._connection is None:
                 self._path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
                 self._connection = sqlite3.connect(self._path, timeout=BUSY_TIMEOUT_SECONDS, isolation_level=None)
-                self._connection.executescript(_SETUP_SCRIPT)
+                _set_up_database(self._connection)
             return operation(self._connection)
         except (sqlite3.Error, OSError) as error:
             self._close_connection()
