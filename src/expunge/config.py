@@ -289,6 +289,8 @@ class Quorum(Struct, frozen=True):
     # The member that was removed after `replacement_timeout_seconds`, until another node has its seat. A next
     # generation omits it unless the caller sets it, so an operator's change ends the replacement.
     vacancy: NodeConfig | None = None
+    # A second removed member, whose address the successor of `vacancy` has. It becomes the next `vacancy`.
+    next_vacancy: NodeConfig | None = None
 
     def create_next_generation(self, members: tuple[NodeConfig, ...], change: QuorumChange | None) -> "Quorum":
         return Quorum(self.generation + 1, members, change, self.history_number, self.incarnation)

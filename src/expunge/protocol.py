@@ -318,6 +318,8 @@ class PollGrantor(Request[GrantorUpdate], frozen=True):
     # Every grant of the node's earlier grantor processes has expired.
     has_recovered: bool
     known_min_version: int
+    # See `control/quorum/seat_disks.py`. Empty under `expunge up`, and before 0.9.0.
+    disk_id: str = ""
 
 
 # Stores
@@ -408,6 +410,8 @@ class SweepView(Message, frozen=True):
     disk_list: bytes = b""
     # That of the leader, by which a store judges the claim on the bucket prefix.
     incarnation: Incarnation = Incarnation()
+    # The removed nodes that still hand over their copies.
+    draining_nodes: tuple[NodeConfig, ...] = ()
 
 
 class PollSweep(Request[SweepView], frozen=True):
@@ -467,6 +471,8 @@ class PollSweep(Request[SweepView], frozen=True):
     max_cluster_version: int = MAX_CLUSTER_VERSION
     # The store will soon refuse batches, and the compaction of those that it holds would make room.
     needs_compaction: bool = False
+    # Differs in a copy of the node directory's files, which has the same `disk_id`. Empty before 0.9.0.
+    copy_id: str = ""
 
 
 # Gateways
@@ -619,6 +625,8 @@ class RemoveNode(Request[None], frozen=True):
     name: str
     # The node's disk as the caller saw it, or empty if it saw none. None accepts any disk.
     disk_id: str | None = None
+    # Removes only the current disk, and only if the cluster can spare it (`control/nodes/drain.py`).
+    is_drain: bool = False
 
 
 class QuorumProgress(Message, frozen=True):
