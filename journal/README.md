@@ -256,6 +256,7 @@ No program can decide these cases. Each entry has the argument.
 
 ## Fixed bugs
 
+- [The backup of an emptied cluster deletes the last good one](bugs/backup-of-emptied-cluster-deletes-last-good-one.md)
 - [After a restore, the health ignores the shards that await their retrain](bugs/status-healthy-below-floor-after-restore.md)
 - [The scrub of a large block of the archive costs an election, in every term](bugs/archive-scrub-costs-elections.md)
 - [A wave of 500,000 accounts on 48 machines overloads the ledger](bugs/ledger-large-wave-overloads-reads.md)

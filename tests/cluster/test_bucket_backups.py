@@ -20,6 +20,8 @@ from expunge.cluster.backup.bucket import BackupBucket, list_complete_names
 from expunge.cluster.backup.bucket_run import create_bucket_backup
 from expunge.cluster.backup.pieces import PIECE_BYTES, Piece, decode_piece, encode_piece
 from expunge.errors import InvalidInputError, UnavailableError
+from expunge.formats import EPOCH_SHIFT
+from expunge.storage.ledger.protocol import create_item
 from tests.support.commands import get_json_output
 from tests.support.disks import create_canary
 from tests.support.fake_backup_gateway import FakeGateway
@@ -37,6 +39,7 @@ class Backups:
 
     def __init__(self, mock_s3, monkeypatch):
         self.gateway, self.bucket, self.objects = FakeGateway(), BackupBucket(mock_s3.config), mock_s3.objects
+        self.gateway.marker_items = [create_item("backup/marker", 0, b"")]
         self._monkeypatch = monkeypatch
 
     def create_backup(self, day, is_full=False):
@@ -194,13 +197,30 @@ def test_refused_backup_deletes_nothing(backups, mock_s3):
     assert backups.get_backup_objects() == expected_objects
 
 
-def test_backup_that_lacks_unread_records_deletes_no_older_one(backups):
+@pytest.mark.parametrize("code", ["unread_data", "recovery_unaccepted"])
+def test_backup_that_may_lack_records_deletes_no_older_one_and_is_no_default(backups, code):
     first_id, status = backups.create_backup(0).id, backups.gateway.get_status()
-    status.problems = [SimpleNamespace(code="unread_data", message="A disk is unread.")]
+    status.problems = [SimpleNamespace(code=code, message="Records are missing.")]
     backups.gateway.get_status = lambda: status
-    with pytest.raises(UnavailableError, match="omits those"):
+    with pytest.raises(UnavailableError, match="but omits"):
         backups.create_backup(20)
     assert (len(backups.list_ids()), backups.list_ids()[0]) == (2, first_id)
+    with pytest.raises(InvalidInputError, match=f"may lack records that {first_id} has"):
+        backups.bucket.open_backup(None)
+    assert backups.bucket.open_backup(backups.list_ids()[1]).summary.record_count == 8
+    status.problems = []
+    assert backups.create_backup(21).deleted_ids == [first_id]
+
+
+def test_cluster_that_was_founded_again_deletes_no_backup_until_it_has_recovered(backups):
+    first_id, gateway = backups.create_backup(0).id, backups.gateway
+    gateway.marker_items = []
+    for day in (20, 21):
+        with pytest.raises(UnavailableError, match=f"omits those of the backup {first_id}"):
+            backups.create_backup(day)
+    assert backups.list_ids()[0] == first_id
+    gateway.items[-1] = create_item("mark", 1 << EPOCH_SHIFT, gateway.items[-1].value)
+    assert backups.create_backup(22).deleted_ids == [first_id]
 
 
 @pytest.mark.parametrize(

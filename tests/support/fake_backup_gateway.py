@@ -38,6 +38,8 @@ class FakeGateway:
         self.identity = ClusterIdentity(ONE_SHARD, "", entry.key_fingerprint)
         self.handle_write = lambda: None
         self.completion_count = 0
+        # The markers of earlier backups.
+        self.marker_items = []
 
     def complete_backup(self):
         self.completion_count += 1
@@ -49,7 +51,7 @@ class FakeGateway:
     def download_backup_archive(self, shard_index, file, ensemble=None):
         writer = ArchiveWriter(lambda data: (file.write(data), self.handle_write()))
         if shard_index is None:
-            writer.start_put("page", msgpack.encode(sorted(self.items, key=lambda item: item.key)))
+            writer.start_put("page", msgpack.encode(sorted(self.items + self.marker_items, key=lambda item: item.key)))
             unfinished = [ErasureDetails(ErasureStatus(f"e{sequence}", sequence, 1, 0), []) for sequence in (2, 4)]
             contents = LedgerCopy(self.identity, "backup/marker", unfinished)
         else:

@@ -41,7 +41,8 @@ def run_list_backups(*, bucket: Path, json: bool = False) -> None:
             summary = backups.read_summary(name)
         except InvalidInputError:
             return ListedBackup(*fields, "unreadable")
-        return ListedBackup(*fields, "complete", summary.backup.record_count, summary.stored_bytes)
+        state = "partial" if summary.is_partial else "complete"
+        return ListedBackup(*fields, state, summary.backup.record_count, summary.stored_bytes)
 
     items = list(map(describe_backup, sorted(listing)))
     rows = [

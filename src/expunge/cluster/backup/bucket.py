@@ -14,7 +14,7 @@ import re
 import tempfile
 import threading
 from collections.abc import Callable, Collection, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from datetime import UTC, datetime
 from pathlib import Path
 from secrets import token_hex
@@ -55,6 +55,11 @@ class BucketSummary(msgspec.Struct, frozen=True):
     piece_counts: dict[str, int]
     # Of this backup's own objects.
     stored_bytes: int
+    # The cluster may have lacked records that an earlier backup has.
+    is_partial: bool = False
+    # `LedgerCopy.marker_key` and the ledger's epoch. Empty and 0 in a backup of release 0.8.0.
+    marker_key: str = ""
+    epoch: int = 0
 
 
 class BackupName(NamedTuple):
@@ -153,7 +158,20 @@ class BackupBucket:
             description = f"with the id {backup_id!r}; see `expunge list-backups`" if backup_id else "under this prefix"
             raise InvalidInputError(f"{self.url} has no complete backup {description}")
         summary = self.read_summary(names[-1])
+        if summary.is_partial and (whole := self.find_whole_backup(names[:-1])):
+            raise InvalidInputError(
+                f"the newest backup, {names[-1].id}, may lack records that {whole[0].id} has. Restore both, one after"
+                " the other, each with --backup-id"
+            )
         return Backup(BucketFiles(self, names[-1], summary.piece_counts), summary.backup)
+
+    def find_whole_backup(self, names: list[BackupName]) -> tuple[BackupName, BucketSummary] | None:
+        """Return the last of `names` whose summary is readable, and is not partial."""
+        for name in reversed(names):
+            with suppress(InvalidInputError):
+                if not (summary := self.read_summary(name)).is_partial:
+                    return name, summary
+        return None
 
     def read_summary(self, name: BackupName) -> BucketSummary:
         key = name.get_key(SUMMARY_FILE_NAME)

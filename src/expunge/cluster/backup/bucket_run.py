@@ -12,14 +12,17 @@ from expunge.cluster.backup.bucket import (
     BackupName,
     BucketDestination,
     BucketSummary,
+    Listing,
     create_backup_name,
     list_complete_names,
 )
 from expunge.cluster.backup.directory import SUMMARY_FILE_NAME, Backup, BackupSummary
-from expunge.cluster.backup.download import download_archives, finish_backup
+from expunge.cluster.backup.download import describe_omission, download_archives, finish_backup
 from expunge.cluster.backup.restore_archives import read_cluster_id
 from expunge.errors import ExpungeError, InvalidInputError, UnavailableError
 from expunge.format_versions import BUCKET_BACKUP_FORMAT
+from expunge.formats import EPOCH_SHIFT
+from expunge.storage.ledger.client import WATERMARK_KEY
 
 # A backup that is dated later than this would stay the newest, and would be deleted too late.
 MAX_CLOCK_DIFFERENCE = timedelta(hours=1)
@@ -64,7 +67,10 @@ def create_bucket_backup(
         summary = download_archives(client, destination, report_progress)
         problems = client.get_status().problems
         # These are the checks of a restore, on what the bucket returns.
-        cluster_id = read_cluster_id(Backup(destination, summary))
+        backup = Backup(destination, summary)
+        cluster_id, watermark = read_cluster_id(backup), backup.find_ledger_item(WATERMARK_KEY)
+        epoch = watermark.rank >> EPOCH_SHIFT if watermark else 0
+        omission = describe_omission(problems) or _describe_lost_history(bucket, listing, backup, epoch)
         if previous:
             _check_same_cluster(bucket, previous, summary, cluster_id)
     except BaseException:
@@ -73,13 +79,22 @@ def create_bucket_backup(
             bucket.delete_backups(listing, listing.keys() & {name})
         raise
     stored_bytes = sum(destination.stored_sizes.values())
-    stored = BucketSummary(BUCKET_BACKUP_FORMAT.version, cluster_id, summary, destination.piece_counts, stored_bytes)
+    stored = BucketSummary(
+        BUCKET_BACKUP_FORMAT.version,
+        cluster_id,
+        summary,
+        destination.piece_counts,
+        stored_bytes,
+        is_partial=omission is not None,
+        marker_key=backup.ledger.marker_key,
+        epoch=epoch,
+    )
     bucket.write_object(name.get_key(SUMMARY_FILE_NAME), msgspec.json.encode(stored))
     # obstore takes an error document with status 200 for a success, and another run may have deleted the full backup.
     if name not in list_complete_names(bucket.list_backups()):
         raise UnavailableError(f"{destination.location} or its full backup is absent after its upload; back up again")
-    # This raises if the backup lacks unread records, which an older one may have, so nothing is deleted then.
-    finish_backup(client, destination.location, summary, problems)
+    # This raises if the backup may lack records that an older one has, so nothing is deleted then.
+    finish_backup(client, destination.location, summary, omission)
     try:
         deleted_ids = bucket.delete_old_chains(datetime.now(UTC) - keep_duration, kept_name=name)
     except UnavailableError as error:
@@ -94,6 +109,22 @@ def create_bucket_backup(
         stored_bytes,
         deleted_ids,
         warnings + destination.damage_messages,
+    )
+
+
+def _describe_lost_history(bucket: BackupBucket, listing: Listing, backup: Backup, epoch: int) -> str | None:
+    """Empty disks that find no ledger archive found a new cluster, which reports no loss.
+
+    Its ledger lacks the marker of the previous backup. In a later `epoch`, a recovery has reported that.
+    """
+    if (whole := bucket.find_whole_backup(list_complete_names(listing))) is None:
+        return None
+    name, previous = whole
+    if not previous.marker_key or epoch > previous.epoch or backup.find_ledger_item(previous.marker_key):
+        return None
+    return (
+        f"those of the backup {name.id}, which the cluster's ledger does not know. Restore that backup, or give the"
+        " bucket another prefix if this is a new cluster."
     )
 
 

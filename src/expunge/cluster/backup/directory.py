@@ -132,6 +132,11 @@ class Backup:
             if items := list(self._cut.select_items(page)):
                 yield items
 
+    def find_ledger_item(self, key: str) -> LedgerItem | None:
+        items = (item for page in self.iterate_ledger_pages() for item in page if item.key >= key)
+        item = next(items, None)
+        return item if item and item.key == key else None
+
     def _read_ledger_pages(self) -> Iterator[list[LedgerItem]]:
         with self._files.open_archive(LEDGER_FILE_NAME, LedgerCopy) as archive:
             for part in archive.parts.values():

@@ -51,6 +51,11 @@ RETRY_DELAY_SECONDS = 1
 COPY_TIMEOUT_SECONDS = 120
 # What a killed backup can leave: archives, and the temporary file of the summary.
 _INCOMPLETE_FILE_NAME = re.compile(r"(shard-\d{4,}|base-[0-9a-f]{64}|ledger)\.archive|\.backup\.json")
+# By the code of a health problem.
+_OMITTED_RECORDS = {
+    "unread_data": "those that the cluster has not read",
+    "recovery_unaccepted": "any that the cluster has lost",
+}
 
 
 class BackupDestination(BackupFiles, Protocol):
@@ -83,17 +88,23 @@ def create_backup(client: Client, directory: Path, report_progress: Callable[[in
         # These are the checks of a restore. The summary marks the backup as complete, so it is written after them.
         Backup(directory, summary, are_parts_verified=True)
         write_private_file(directory / SUMMARY_FILE_NAME, msgspec.json.format(msgspec.json.encode(summary)))
-    finish_backup(client, str(directory), summary, problems)
+    finish_backup(client, str(directory), summary, describe_omission(problems))
     return summary
 
 
-def finish_backup(client: Client, location: str, summary: BackupSummary, problems: Sequence[Problem]) -> None:
-    """Record a stored backup in the cluster, or raise UnavailableError if `problems` show that it lacks records."""
-    if problem := next((item for item in problems if item.code == "unread_data"), None):
-        # The files stay, because they protect the other records during the restore that the problem advises.
+def describe_omission(problems: Sequence[Problem]) -> str | None:
+    """Return which acknowledged records a cluster with `problems` may lack, or None if it has all."""
+    problem = next((item for item in problems if item.code in _OMITTED_RECORDS), None)
+    return f"{_OMITTED_RECORDS[problem.code]}. {problem.message}" if problem else None
+
+
+def finish_backup(client: Client, location: str, summary: BackupSummary, omission: str | None) -> None:
+    """Record a stored backup in the cluster, or raise UnavailableError if it has an `omission`."""
+    if omission:
+        # The files stay, because they protect the other records during the restore that the message advises.
         raise UnavailableError(
-            f"the backup in {location} is restorable and has {summary.record_count:,} records, but omits those that"
-            f" the cluster has not read. {problem.message} Then make a new backup"
+            f"the backup in {location} is restorable and has {summary.record_count:,} records, but omits {omission}"
+            " Then make a new backup"
         )
     # The backup is whole without this. Its age is then overstated.
     with suppress(ExpungeError):

@@ -43,9 +43,8 @@ MODE_ADVICE = (
 
 def read_cluster_id(backup: Backup) -> str | None:
     """Return None for a backup of a release before 0.8.0."""
-    items = (item for page in backup.iterate_ledger_pages() for item in page if item.key >= ARCHIVE_KEY)
-    item = next(items, None)
-    return msgpack.decode(item.value, type=ArchiveRecord).cluster_id if item and item.key == ARCHIVE_KEY else None
+    item = backup.find_ledger_item(ARCHIVE_KEY)
+    return msgpack.decode(item.value, type=ArchiveRecord).cluster_id if item else None
 
 
 class RestoreArchives:
