@@ -120,7 +120,8 @@ class Catalog(Struct, frozen=True, array_like=True):
     original_revision: int | None = None
     # The Unix time of the last creation, promotion or deletion. It never decreases within a history.
     changed_at: int = 0
-    # Decides which messages and formats may be used. Only `finalize-upgrade` raises it.
+    # Decides which messages and formats may be used. A new cluster has the highest that its first leader
+    # supports, and only `finalize-upgrade` raises it.
     cluster_version: int = 1
 
     def __post_init__(self) -> None:
@@ -151,9 +152,9 @@ def check_cluster_version(cluster_version: int, max_cluster_version: int) -> Non
         )
 
 
-def create_default_catalog(specification: TrainingSpecification) -> Catalog:
+def create_default_catalog(specification: TrainingSpecification, cluster_version: int = 1) -> Catalog:
     ensemble = EnsembleDefinition(DEFAULT_ENSEMBLE_ID, DEFAULT_ENSEMBLE_NAME, specification)
-    return Catalog(revision=0, last_id=ensemble.id, promoted_id=ensemble.id, ensembles=(ensemble,))
+    return Catalog(0, ensemble.id, ensemble.id, (ensemble,), cluster_version=cluster_version)
 
 
 def create_built_in_specification(specification: TrainingSpecification) -> TrainingSpecification:

@@ -37,7 +37,8 @@ def get_release() -> str:
 PROTOCOL_VERSION = 8
 # The highest `Catalog.cluster_version` that this build supports. A release raises it for a message or a format that
 # the previous release must not see, and uses those only from that version on (docs/internals/upgrades.md).
-MAX_CLUSTER_VERSION = 1
+# Version 1 is that of 0.8.0, and version 2 that of 0.9.0.
+MAX_CLUSTER_VERSION = 2
 
 # The leader's state in the metadata store. Version 4 has checksums of the log, and compresses large voter pages.
 # Version 5 has checksums of the served version, and records open ingests and unread disks.

@@ -18,7 +18,7 @@ from expunge.control.state.shard_table import CATALOG_KEY, ShardTable
 from expunge.control.state.write_batch import WriteBatch, load_values
 from expunge.data.tombstones.sealing import RouteCipher
 from expunge.errors import RolledBackError
-from expunge.format_versions import CONTROL_STATE_FORMAT
+from expunge.format_versions import CONTROL_STATE_FORMAT, MAX_CLUSTER_VERSION
 
 
 @dataclass(frozen=True)
@@ -64,9 +64,11 @@ class StateLoader:
         header = next(load_values(values, HEADER_KEY, HeaderRecord), HeaderRecord())
         CONTROL_STATE_FORMAT.check_version(header.format_version, "the control state")
         write_batch, shards = WriteBatch(), load_shards(values, config, now)
-        if CATALOG_KEY not in values:
-            write_batch.save(CATALOG_KEY, shards.catalog)
-        elif not shards.catalog.revision and shards.catalog != create_default_catalog(config.get_specification()):
+        default_catalog = create_default_catalog(config.get_specification(), MAX_CLUSTER_VERSION)
+        if CATALOG_KEY not in values:  # The cluster is new, or its release has no rolling upgrade.
+            shards.apply_catalog(default_catalog)
+            write_batch.save(CATALOG_KEY, default_catalog)
+        elif not shards.catalog.revision and shards.catalog.ensembles != default_catalog.ensembles:
             raise RolledBackError(
                 "the catalog has another specification than the cluster's identity, because a restore was interrupted."
                 " Stop the cluster and run that restore again"

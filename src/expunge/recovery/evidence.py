@@ -86,7 +86,8 @@ class OldState:
         self.header = next(load_values(stored, HEADER_KEY, HeaderRecord), HeaderRecord())
         self.shards: ShardTable = load_shards(stored, config, 0)
         if not self.shards.catalog.revision:  # A restore may give an empty cluster the specification of its backup.
-            self.shards.apply_catalog(create_default_catalog(config.get_specification()))
+            cluster_version = self.shards.catalog.cluster_version
+            self.shards.apply_catalog(create_default_catalog(config.get_specification(), cluster_version))
         self.batches: list[Batch] = [record.batch for record in load_values(stored, BATCH_PREFIX, BatchRecord)]
         self.version_history: VersionHistory = VersionTracker(WriteBatch(), stored, self.shards).get_history()
         self.unread_data = next(load_values(stored, UNREAD_DATA_KEY, UnreadData), None)

@@ -36,8 +36,8 @@ class CatalogWriter:
 
     async def save_catalog(self, catalog: Catalog | None) -> None:
         """A failure is retried with the next view. It does not stop the sweep, which is what frees a full disk."""
-        # The founding catalog has only the specification, which `identity_copy.py` saves.
-        if catalog is None or not catalog.revision or catalog == self._saved_catalog:
+        # The founding catalog of cluster version 1 has only the specification, which `identity_copy.py` saves.
+        if catalog is None or (not catalog.revision and catalog.cluster_version == 1) or catalog == self._saved_catalog:
             return
         data = msgspec.json.encode(catalog)
         try:
