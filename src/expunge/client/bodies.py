@@ -4,6 +4,7 @@ import math
 import operator
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from datetime import datetime
+from numbers import Integral
 from typing import Any, NamedTuple, SupportsIndex
 from uuid import UUID
 
@@ -74,9 +75,13 @@ def check_collection(values: object, parameter_name: str, max_dimension_count: i
 def convert_id(value: object, location: str) -> str:
     if isinstance(value, str | UUID):
         return str.__str__(value) if isinstance(value, str) else str(value)
-    if isinstance(value, SupportsIndex) and not isinstance(value, bool):
-        return str(operator.index(value))
-    raise InvalidInputError(f"{location} must be a string or an integer, not {type(value).__name__}")
+    scalar = value
+    # `__index__` proves no integer: a boolean or a float of PyTorch has it, and so has a null of Arrow.
+    if isinstance(value, SupportsIndex):
+        scalar = value.as_py() if hasattr(value, "as_py") else value.tolist() if hasattr(value, "tolist") else value
+    if isinstance(scalar, SupportsIndex) and not isinstance(scalar, bool):
+        return str(operator.index(scalar))
+    raise InvalidInputError(f"{location} must be a string or an integer, not {type(scalar).__name__}")
 
 
 def check_record(record: object, index: int) -> None:
@@ -133,7 +138,7 @@ def convert_user_ids(user_ids: Iterable[Id]) -> list[str]:
     types = set(map(type, values))
     if types <= {str}:
         return values
-    if all(issubclass(item, SupportsIndex) and not issubclass(item, bool | str) for item in types):
+    if all(issubclass(item, Integral) and not issubclass(item, bool) for item in types):
         return list(map(str, map(operator.index, values)))
     return [convert_id(user_id, f"user_ids[{index}]") for index, user_id in enumerate(values)]
 
@@ -217,7 +222,25 @@ def encode_record(record: Record, index: int) -> bytes:
     # JSON encoding would turn bytes into Base64 text.
     if not isinstance(fields.get("text", ""), str):
         raise InvalidInputError(f"{location}.text must be a string, not {type(fields['text']).__name__}")
-    return encode_json(fields, location)
+    data = encode_json(fields, location)
+    if b"null" in data:
+        _check_finite_numbers(fields, location)
+    return data
+
+
+def _check_finite_numbers(fields: Record, location: str) -> None:
+    """JSON encoding turns infinity and NaN into null, which means absent. Only NaN stands for a missing value.
+
+    An absent `weight` is 1, and NaN is also the result of a failed calculation, so that field refuses both.
+    """
+    for name, value in fields.items():
+        if type(value) is str or value is None:
+            continue
+        if name == "labels" and isinstance(value, Mapping):
+            _check_finite_numbers({f"labels.{key}": item for key, item in value.items()}, location)
+        number = value.tolist() if getattr(value, "ndim", None) == 0 else value
+        if isinstance(number, float) and (math.isinf(number) or (name == "weight" and math.isnan(number))):
+            raise InvalidInputError(f"{location}.{name} must be finite, not {number}; use None for an absent value")
 
 
 def split_record_chunk(chunk: RecordChunk) -> list[RecordChunk]:
