@@ -255,3 +255,12 @@ def test_parts_of_a_damaged_body_are_valid_only_if_the_whole_is(monkeypatch):
         index = generator.randrange(len(body) + 1)
         body[index : index + generator.randrange(3)] = generator.choices(b'[]{}",\\ x', k=generator.randrange(3))
         assert decode_parts(predict_route.split_body(body)) == decode_parts([body]), body
+
+
+@pytest.mark.parametrize("names", list(itertools.permutations(["texts", "features", "ensemble"])))
+def test_body_with_null_features_is_split_in_any_order_of_its_fields(monkeypatch, names):
+    monkeypatch.setattr(predict_route, "DECODE_STEP_BYTES", 3)
+    fields = {"texts": ["first", "second", "third"], "features": None, "ensemble": "next"}
+    body = json.dumps({name: fields[name] for name in names}).encode()
+    parts = list(map(predict_route.decode_texts, predict_route.split_body(body)))
+    assert ([texts for texts, _ in parts], parts[-1][1]) == ([["first"], ["second"], ["third"]], "next")

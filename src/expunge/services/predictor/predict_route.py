@@ -27,9 +27,9 @@ from expunge.services.predictor.request_groups import ServedVersion
 INPUT_COUNT_LIMITS = Meta(min_length=1, max_length=MAX_PREDICT_INPUTS)
 # Above the size of one read, so that bodies are decoded at least as fast as they are received.
 DECODE_STEP_BYTES = 256 * 1024
-ENSEMBLE_FIELD = rb'"ensemble"\s*:\s*(?:"[^"\\]{0,255}"|null)\s*'
-LIST_OPENING_PATTERN = re.compile(rb'\s*\{\s*(?:%b,\s*)?"\w+"\s*:\s*\[' % ENSEMBLE_FIELD)
-LIST_CLOSING_PATTERN = re.compile(rb"\]\s*(?:,\s*%b)?\}\s*" % ENSEMBLE_FIELD)
+SCALAR_FIELD = rb'(?:"ensemble"\s*:\s*(?:"[^"\\]{0,255}"|null)|"features"\s*:\s*null)\s*'
+LIST_OPENING_PATTERN = re.compile(rb'\s*\{\s*(?:%b,\s*){0,2}"\w+"\s*:\s*\[' % SCALAR_FIELD)
+LIST_CLOSING_PATTERN = re.compile(rb"\]\s*(?:,\s*%b){0,2}\}\s*" % SCALAR_FIELD)
 RESPONSE_HEAD_TEMPLATE = (
     b"HTTP/1.1 200 OK\r\nContent-Type: application/json\r\nContent-Length: %d\r\nExpunge-Version: %d\r\n\r\n"
 )
