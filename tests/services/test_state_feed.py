@@ -4,6 +4,8 @@ import random
 
 import pytest
 
+from expunge.api import ErasureFeedPage
+from expunge.client.async_client import pair_with_cursors
 from expunge.control.erasure import tracker
 from expunge.control.leader import feed_pages
 from expunge.data.tombstones.index import TombstoneIndex
@@ -123,6 +125,23 @@ async def test_unfinished_erasure_delays_no_later_one_and_only_a_failover_repeat
     assert (await cluster.read_changes("now"))[0] == unfinished_changes
     driver.replace_leader()
     assert (await cluster.read_changes(cursor))[0] == unfinished_changes
+
+
+async def test_reader_from_now_loses_nothing_after_a_restart_from_any_stored_cursor():
+    cluster = FeedCluster()
+    cluster.driver.erase(0)
+    cluster.finish_erasures()
+    erasure_ids = [cluster.driver.erase(index) for index in (1, 2)]
+    start_page = await cluster.feed.read_page("now")
+    assert (start_page.erasures, start_page.has_more) == ([], True)
+    _, stored_cursor = next(pair_with_cursors(await cluster.feed.read_page(start_page.cursor), start_page.cursor))
+    cluster.finish_erasures()
+    assert (await cluster.read_changes(stored_cursor))[0] == list_all_changes(*erasure_ids)
+
+
+def test_sdk_never_yields_now_as_the_cursor_to_store():
+    page = ErasureFeedPage(["first", "second"], "absolute")
+    assert [cursor for _, cursor in pair_with_cursors(page, "now")] == [None, "absolute"]
 
 
 async def test_recovery_repeats_the_whole_feed():

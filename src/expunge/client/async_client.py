@@ -101,6 +101,8 @@ def sum_item_results(results: Sequence[IngestResult], encoder: ItemEncoder) -> I
 
 def pair_with_cursors(page: ErasureFeedPage, cursor: str | None) -> Iterator[tuple[ErasureInfo, str | None]]:
     """Only the last item of the page after `cursor` gets the page's cursor, so that a stored one skips no item."""
+    # A gateway of release 0.8.0 answers the relative cursor "now" with items. From the feed's start, none is skipped.
+    cursor = None if cursor == "now" else cursor
     for count, erasure in enumerate(page.erasures, 1):
         yield erasure, page.cursor if count == len(page.erasures) else cursor
 

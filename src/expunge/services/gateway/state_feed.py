@@ -55,11 +55,16 @@ class StateFeed:
 
     async def read_page(self, cursor_text: str | None) -> ErasureFeedPage:
         """Without a cursor, start at the first erasure. With NOW_CURSOR, start at the oldest unfinished one."""
-        cursor = self._decode_cursor(cursor_text) if cursor_text and cursor_text != NOW_CURSOR else None
+        if cursor_text == NOW_CURSOR:
+            # The page is empty, so that a reader has an absolute cursor to store before it handles any item.
+            page = await self._leader.call(ReadFeed(None))
+            start = Cursor(page.position, page.finished_sequence, page.finished_sequence)
+            return ErasureFeedPage([], self._encode_cursor(start), has_more=True)
+        cursor = self._decode_cursor(cursor_text) if cursor_text else None
         # No later change concerns a reader who has seen all its erasures purged.
         needs_changes = cursor is not None and cursor.finished_sequence < cursor.visited_sequence
         page = await self._leader.call(ReadFeed(cursor.position if cursor and needs_changes else None))
-        finished_sequence = page.finished_sequence if cursor_text == NOW_CURSOR else 0
+        finished_sequence = 0
         # A recovery can renumber the erasures, and take states back.
         if cursor and _get_epoch(cursor.position) == _get_epoch(page.position):
             finished_sequence = cursor.finished_sequence if cursor.finished_sequence <= page.ledger_head.sequence else 0
