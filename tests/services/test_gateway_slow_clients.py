@@ -11,8 +11,9 @@ from starlette.requests import Request
 from starlette.responses import StreamingResponse
 
 from expunge.api import ARROW_CONTENT_TYPE, IngestResult
+from expunge.client.session import RETRYABLE_STATUSES
 from expunge.config import EnsembleConfig
-from expunge.errors import InvalidInputError, OverloadedError
+from expunge.errors import OverloadedError, UnavailableError
 from expunge.services.gateway import http, http_protocol, ingest_budget, server
 from expunge.services.gateway.routes import CoreRoutes
 from tests.support.waiting import wait_until_async
@@ -69,8 +70,9 @@ async def test_body_below_the_minimum_rate_is_refused(monkeypatch):
         await asyncio.sleep(0.01)
         return {"type": "http.request", "body": chunks.pop(), "more_body": bool(chunks)}
 
-    with pytest.raises(InvalidInputError, match="incomplete"):
+    with pytest.raises(UnavailableError, match="incomplete") as raised:
         await http.read_body(create_request(receive_byte), 1000)
+    assert raised.value.http_status in RETRYABLE_STATUSES
 
 
 async def test_download_ends_when_its_client_stops_reading(monkeypatch):

@@ -180,6 +180,12 @@ async def wait_for_disconnect(request: Request) -> None:
         pass
 
 
+class IncompleteBodyError(UnavailableError):
+    """The upload has stalled, and a repeat may succeed. Unlike a 503, this status does not blame the gateway."""
+
+    http_status = 408
+
+
 async def _receive_chunks(request: Request) -> AsyncIterator[bytes]:
     has_more_chunks, byte_count, waited_seconds = True, 0, 0.0
     while has_more_chunks:
@@ -190,7 +196,7 @@ async def _receive_chunks(request: Request) -> AsyncIterator[bytes]:
         except TimeoutError:
             message = {}
         if message.get("type") != "http.request":
-            raise InvalidInputError(
+            raise IncompleteBodyError(
                 f"the request body is incomplete: fewer than {MIN_READ_BYTES} bytes arrived in {READ_TIMEOUT_SECONDS} s"
             )
         has_more_chunks, chunk = message.get("more_body", False), message.get("body", b"")
