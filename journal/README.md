@@ -256,6 +256,12 @@ No program can decide these cases. Each entry has the argument.
 
 ## Fixed bugs
 
+- [A stalled upload is called invalid](bugs/stalled-upload-called-invalid.md)
+- [On a slow link, an upload never ends](bugs/slow-link-upload-never-ends.md)
+- [The SDK stores an infinite weight as 1](bugs/sdk-infinite-weight-stored-as-one.md)
+- [The SDK takes a boolean mask for the ids 0 and 1](bugs/sdk-boolean-mask-erases-users.md)
+- [A large prediction with null `features` is refused](bugs/large-prediction-with-null-features.md)
+- [A feed reader that starts at `now` loses changes](bugs/feed-cursor-now-is-stored.md)
 - [The backup of an emptied cluster deletes the last good one](bugs/backup-of-emptied-cluster-deletes-last-good-one.md)
 - [After a restore, the health ignores the shards that await their retrain](bugs/status-healthy-below-floor-after-restore.md)
 - [The scrub of a large block of the archive costs an election, in every term](bugs/archive-scrub-costs-elections.md)

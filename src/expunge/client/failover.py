@@ -89,6 +89,7 @@ class FailoverCall(Generic[Result]):
         self._replacement_delay_seconds = REPLACEMENT_DELAY_FACTOR * policy.hedge_delay_seconds
         self._retry_times: dict[Endpoint, float] = {}
         self._unverified_endpoints: set[Endpoint] = set()
+        self._max_uploaded_bytes = 0
         self._failure_count = 0
         self._failure: RetryableError | None = None
 
@@ -116,6 +117,19 @@ class FailoverCall(Generic[Result]):
             for task in self._attempts:
                 if not task.cancel() and not task.cancelled():
                     task.exception()  # Marks the exception of a redundant attempt as retrieved.
+
+    def record_upload(self, byte_count: int) -> None:
+        """Restart the timeout if an attempt has sent `byte_count` bytes, and none has sent as many before.
+
+        Each new attempt fills the buffers of a frozen server again, which therefore does not count as progress.
+        """
+        if byte_count > self._max_uploaded_bytes:
+            self._max_uploaded_bytes, now = byte_count, time.monotonic()
+            self._deadline = max(self._deadline, now + self._policy.timeout_seconds)
+            self._repeat_time = now + self._policy.repeat_delay_seconds
+            # One duplicate avoids a slow server. If the link is slow, more would only share it.
+            if len(self._attempts) > 1:
+                self._next_attempt_time = max(self._next_attempt_time, now + self._policy.hedge_delay_seconds)
 
     def _start_due_attempt(self, now: float) -> float:
         """Start an attempt if one is due, and return the time of the next decision."""

@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 from expunge.client.endpoints import EndpointPool
 from expunge.client.failover import FailoverCall, RetryableError, RetryPolicy
-from expunge.client.session import HttpRequest, HttpSession
+from expunge.client.session import UPLOAD_CHUNK_BYTES, HttpRequest, HttpSession
 from expunge.errors import ExpungeError, OverloadedError, UnavailableError
 
 HEDGE_DELAY_SECONDS = 0.2
@@ -93,8 +93,11 @@ class Gateways:
         async with semaphore:
             if time.monotonic() > max(start_time, self._progress_times[semaphore]) + policy.timeout_seconds:
                 raise UnavailableError(f"no gateway answered the preceding calls within {policy.timeout_seconds:.3g} s")
+            if len(request.body or b"") >= UPLOAD_CHUNK_BYTES:
+                request = request._replace(report_upload=lambda byte_count: call.record_upload(byte_count))
             send = functools.partial(self._send_attempt, semaphore, request, policy.is_long_running)
-            return await FailoverCall(self._pool, send, policy, first_url).run()
+            call: FailoverCall[GatewayReply] = FailoverCall(self._pool, send, policy, first_url)
+            return await call.run()
 
     async def _send_attempt(
         self, semaphore: asyncio.Semaphore, request: HttpRequest, is_long_running: bool, base_url: str

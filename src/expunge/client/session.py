@@ -3,12 +3,11 @@
 import asyncio
 import contextlib
 import functools
-import io
 import os
 import socket
 import ssl
 import struct
-from collections.abc import Collection, Mapping
+from collections.abc import AsyncIterator, Callable, Collection, Mapping
 from typing import BinaryIO, NamedTuple, TypeVar
 
 import aiohttp
@@ -42,6 +41,9 @@ LIVENESS_INTERVAL_SECONDS = 1
 LIVENESS_TIMEOUT_SECONDS = 10
 # A connection that its peer has lost fails after 5 s if the peer's machine has restarted, or else after 35 s.
 TCP_KEEPALIVE_OPTIONS = {"TCP_KEEPIDLE": 5, "TCP_KEEPINTVL": 5, "TCP_KEEPCNT": 6}
+UPLOAD_CHUNK_BYTES = 64 * 1024
+# The kernel would otherwise accept megabytes that it has yet to send, and an upload's progress would end too early.
+TCP_OPTIONS = {**TCP_KEEPALIVE_OPTIONS, "TCP_NOTSENT_LOWAT": 2 * UPLOAD_CHUNK_BYTES}
 
 Body = TypeVar("Body")
 
@@ -53,6 +55,15 @@ class HttpRequest(NamedTuple):
     headers: Mapping[str, str] = JSON_HEADERS
     # If set, a successful reply replaces the content of this file and is not returned.
     output: BinaryIO | None = None
+    # Gets the count of bytes that an attempt has sent so far.
+    report_upload: Callable[[int], None] | None = None
+
+
+async def _iterate_chunks(body: bytes, report_upload: Callable[[int], None] | None) -> AsyncIterator[bytes]:
+    for start in range(0, len(body), UPLOAD_CHUNK_BYTES):
+        yield body[start : start + UPLOAD_CHUNK_BYTES]
+        if report_upload:
+            report_upload(start + UPLOAD_CHUNK_BYTES)
 
 
 def decode_reply(body: bytes, body_type: type[Body], *, needs_all_fields: bool = False) -> Body:
@@ -100,7 +111,7 @@ def _create_socket(address: aiohttp.AddrInfoType) -> socket.socket:
     connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
     # A cancelled attempt resets its connection. A server cannot tell a plain close from a half close, and would go on.
     connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
-    for name, value in TCP_KEEPALIVE_OPTIONS.items():
+    for name, value in TCP_OPTIONS.items():
         if hasattr(socket, name):
             connection.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)
     return connection
@@ -144,14 +155,18 @@ class HttpSession:
 
     async def send(self, request: HttpRequest, base_url: str) -> bytes:
         """Return the body of a 2xx reply. Raises RetryableError, or the ExpungeError that the server reported."""
-        # aiohttp warns about a large `bytes` body, and sends a BytesIO in chunks.
-        data = io.BytesIO(request.body) if request.body and len(request.body) >= 2**20 else request.body
+        data: bytes | AsyncIterator[bytes] | None = request.body
+        headers = {"Authorization": self._get_authorization(), **request.headers}
+        # aiohttp warns about a large `bytes` body.
+        if request.body and (request.report_upload or len(request.body) >= 2**20):
+            data = _iterate_chunks(request.body, request.report_upload)
+            headers["Content-Length"] = str(len(request.body))
         try:
             async with self._session.request(
                 request.method,
                 base_url + request.path,
                 data=data,
-                headers={"Authorization": self._get_authorization(), **request.headers},
+                headers=headers,
                 allow_redirects=False,
                 ssl=self._get_tls_context(base_url),
             ) as response:
