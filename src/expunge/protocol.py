@@ -79,6 +79,8 @@ class ShardSnapshot(Message, frozen=True):
     is_reset: bool = False
     # The sequence of the last large ledger entry. A trainer that lacks it reads only the tombstones of this shard.
     large_entry_sequence: int = 0
+    # This rewrite job also replaces each partition in which an earlier release may have left an erased record's value.
+    is_migration: bool = False
 
 
 class Job(Message, frozen=True):

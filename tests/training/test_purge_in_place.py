@@ -6,8 +6,9 @@ import pytest
 from msgspec.structs import replace
 
 from expunge.data.objects.checksums import compute_checksum
-from expunge.data.objects.segments import MAGIC, decode_segment, get_segment_schema
+from expunge.data.objects.segments import MAGIC, RowSegmentReader, decode_segment, get_segment_schema
 from expunge.training import segment_writer
+from expunge.training.jobs import run_job
 from expunge.training.manifests import encode_manifest
 from expunge.training.shard_records import read_shard_records
 from tests.support.in_memory_shard import ONE_SHARD, InMemoryShard, compute_expected_digest, create_record
@@ -85,6 +86,62 @@ def test_segment_is_written_again_if_a_slice_loses_its_last_record():
     shard = create_shard([create_canary(number, min(number // 2, 1)) for number in range(100)])
     assert purge_records(shard, ["<user0>"]) == [False]
     assert len(shard.read_manifest().partitions[0].base.slice_indexes) == 1
+
+
+def list_readers(shard):
+    return [RowSegmentReader(shard.objects.get(reference)) for reference in shard.read_manifest().list_segments()]
+
+
+def run_migration(shard):
+    job = shard.create_job("rewrite", shard.trained_sequence)
+    job = replace(job, snapshot=replace(job.snapshot, is_migration=True))
+    shard.manifest = run_job(shard.create_context(job)).manifest
+
+
+def create_split_shard(monkeypatch):
+    """Return a shard whose one slice has several partitions, and the first record of the second."""
+    monkeypatch.setattr(segment_writer, "MAX_SHARED_BYTES", 6_000)
+    monkeypatch.setattr(segment_writer, "MAX_SEGMENT_BYTES", 10_000)
+    shard = create_shard([create_canary(2 * number, 0) for number in range(300)])
+    reader = list_readers(shard)[1]
+    return shard, reader.read_table(["user_id"])["user_id"][0].as_py(), int(reader.get_record_hashes()[0, 0])
+
+
+def list_start_hash_words(shard):
+    return [partition.start_hash_word for partition in shard.read_manifest().partitions]
+
+
+def test_purge_removes_the_hash_of_the_record_at_which_a_slice_was_split(monkeypatch):
+    shard, user_id, hash_word = create_split_shard(monkeypatch)
+    assert hash_word in list_start_hash_words(shard)
+    purge_records(shard, [user_id])
+    first_words = [int(reader.get_record_hashes()[0, 0]) for reader in list_readers(shard)]
+    assert list_start_hash_words(shard) == [0, *first_words[1:]] and hash_word not in first_words
+    assert shard.audit().computed_digest == shard.model.weights_digest
+
+
+def test_segment_is_written_again_if_its_header_describes_an_erased_record():
+    records = [create_canary(number, 0) | {"label": int(number == 0)} for number in range(100)]
+    shard = create_shard(records)
+    assert purge_records(shard, ["<user1>"]) == [True]
+    assert purge_records(shard, ["<user0>"]) == [False]
+
+
+def test_migration_replaces_only_the_partitions_that_a_purge_has_changed(monkeypatch):
+    shard, _, hash_word = create_split_shard(monkeypatch)
+    purge_records(shard, [list_readers(shard)[2].read_table(["user_id"])["user_id"][9].as_py()])
+    assert list_readers(shard)[2].has_cleared_rows
+    # Release 0.8.0 kept the hash of an erased first record.
+    manifest = shard.read_manifest()
+    manifest.partitions[1] = replace(manifest.partitions[1], start_hash_word=hash_word - 1)
+    shard.manifest = shard.objects.put("shard-0/99-manifest", encode_manifest(manifest))
+
+    run_migration(shard)
+    assert shard.read_manifest().partitions[0] == manifest.partitions[0]
+    assert shard.read_manifest().slices == manifest.slices
+    assert not any(reader.has_cleared_rows for reader in list_readers(shard))
+    assert list_start_hash_words(shard)[1] == hash_word
+    assert shard.audit().computed_digest == shard.model.weights_digest
 
 
 def test_first_purge_converts_a_segment_of_format_1():

@@ -79,6 +79,7 @@ def create_snapshot(shard: Shard, kind: JobKind, header: HeaderRecord, ingest: I
         has_failed_audit=shard.awaits_audit_repair,
         is_reset=is_reset,
         large_entry_sequence=header.large_entry_sequence,
+        is_migration=kind == "rewrite" and record.needs_migration,
     )
 
 
@@ -342,7 +343,7 @@ class ShardTransitions:
         # I3: the shard may have been fenced since the job read the model that it has migrated.
         if result.model is not None and shard.record.model == attempt.job.snapshot.model:
             self._replace_model(shard, result.model)
-        shard.record.needs_migration = False
+        shard.record.needs_migration &= not attempt.job.snapshot.is_migration
         shard.backoffs.pop("rewrite", None)
         if (sequence := attempt.job.snapshot.erasure_sequence) > shard.record.trained_sequence:
             self.abandon_results([shard])

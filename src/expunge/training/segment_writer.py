@@ -52,7 +52,19 @@ def plan_purge(entry: Segment, reader: SegmentReader, rows: np.ndarray) -> Segme
     # A partition's range depends on its slices, so each must keep a row.
     if remaining_bytes < (1 - MAX_CLEARED_SHARE) * reader.count_row_bytes() or not np.diff(bounds).all():
         return None
+    if reader.retains_values(rows):
+        return None
     return SegmentPurge(entry, reader.data, ranges, int(bounds[-1]), bounds[:-1].tolist())
+
+
+def may_retain_values(partition: Partition, readers: Sequence[SegmentReader]) -> bool:
+    """Return whether a purge of release 0.8.0 may have left a value of an erased record in `partition`.
+
+    `readers` read its segments. That release also cleared rows on file systems that keep the old blocks allocated.
+    """
+    return partition.start_hash_word not in (0, int(readers[0].get_record_hashes()[0, 0])) or any(
+        isinstance(reader, RowSegmentReader) and reader.has_cleared_rows for reader in readers
+    )
 
 
 def find_mergeable_partitions(partitions: Sequence[Partition]) -> set[int]:
@@ -127,8 +139,10 @@ class SegmentWriter:
 
     def _write_partition(self, table: pa.Table, start: RecordKey) -> None:
         base = self.write_segment(table)
-        start_hash_word = start.hash_word if start.slice_index == base.slice_indexes[0] else 0
-        self._partitions.append(Partition(base, start_hash_word=start_hash_word))
+        # P8: `start` may be the key of an erased record.
+        first_key = get_record_keys(table.slice(0, 1)).get_key(0)
+        continues_slice = start.hash_word != 0 and start.slice_index == first_key.slice_index
+        self._partitions.append(Partition(base, start_hash_word=first_key.hash_word if continues_slice else 0))
 
     def _list_split_keys(self, keys: RecordKeys, offsets: np.ndarray) -> list[RecordKey]:
         """Return the keys at which segments start, in ascending order."""

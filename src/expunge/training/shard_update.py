@@ -18,7 +18,13 @@ from expunge.models.base import Array, Texts
 from expunge.protocol import ShardSnapshot
 from expunge.training.context import JobContext
 from expunge.training.durable_writes import DurableWrites
-from expunge.training.segment_writer import CanonicalSegmentWriter, SegmentWriter, find_mergeable_partitions, plan_purge
+from expunge.training.segment_writer import (
+    CanonicalSegmentWriter,
+    SegmentWriter,
+    find_mergeable_partitions,
+    may_retain_values,
+    plan_purge,
+)
 from expunge.training.shard_records import MergedRecords, RecordRange, ShardReader
 from expunge.training.slice_training import SlicePart, split_slices
 
@@ -72,9 +78,9 @@ class ShardUpdate:
         # The remaining records of the partitions that were read, by their old position. None if they are not kept.
         self._cached_parts: dict[int, list[SlicePart]] | None = {} if context.job.kind == "train" else None
         self._cached_bytes = 0
-        # The partitions from which this job removes erased records, and those that it merges with a neighbor.
+        # The partitions from which this job removes erased records, and those that it writes again in any case.
         self._purged_positions: set[int] = set()
-        self._merged_positions: set[int] = set()
+        self._replaced_positions: set[int] = set()
         # Whether a segment may hold a record that was erased after the old manifest was written.
         self.has_new_tombstones = False
         self.has_removed_obsolete_records = False
@@ -147,8 +153,8 @@ class ShardUpdate:
             self._purged_positions.update(
                 position for position, partition in enumerate(manifest.partitions) if partition.has_erased_records
             )
-            self._merged_positions = find_mergeable_partitions(manifest.partitions)
-            positions |= self._purged_positions | self._merged_positions
+            self._replaced_positions = find_mergeable_partitions(manifest.partitions)
+            positions |= self._purged_positions | self._replaced_positions
         elif (first_position := next(erased_positions, None)) is not None:
             # The later partitions are read for training anyway, so their user filters would save nothing.
             self.has_new_tombstones = True
@@ -158,11 +164,14 @@ class ShardUpdate:
         for position in [*continuing_positions, *reversed(continuing_positions)]:
             if position in positions or position - 1 in positions:
                 positions.update((position - 1, position))
-        return set(reader.positions) if self._canonical_writer else positions
+        return set(reader.positions) if self._canonical_writer or self._context.job.snapshot.is_migration else positions
 
     def _update_range(self, record_range: RecordRange) -> _TrainingRecords:
         """Add the range to the new partitions, and return its records."""
         position, partition = record_range.position, record_range.partition
+        readers = [segment.reader for segment in record_range.segments]
+        if self._context.job.snapshot.is_migration and partition is not None and may_retain_values(partition, readers):
+            self._replaced_positions.add(position)
         is_kept = not self._canonical_writer and partition is not None and not self._may_replace_base(record_range)
         if partition is not None and is_kept and (records := self._keep_base(record_range, partition)):
             return records
@@ -175,7 +184,7 @@ class ShardUpdate:
             or merged.has_obsolete_records
             or merged.has_new_records
             or not record_range.is_whole_partition
-            or position in self._merged_positions
+            or position in self._replaced_positions
             or (position in self._purged_positions and merged.has_erased_records)
         ):
             self._writer.add_records(merged.remove_erased_records(), record_range.start)
@@ -200,6 +209,8 @@ class ShardUpdate:
                 matches = records.matches if is_only_source else self._reader.match_segment(record_range, index)
                 if not len(matches.rows):
                     continue
+                if index == 0 and partition.start_hash_word and matches.rows[0] == 0:
+                    return None  # P8: the partition starts at this record's hash.
                 if purge := plan_purge(*segment, matches.rows):
                     purges[index] = purge
                 elif index == 0 or len(matches.rows) == segment.reader.row_count:
@@ -217,7 +228,7 @@ class ShardUpdate:
     def _may_replace_base(self, record_range: RecordRange) -> bool:
         """Return whether a change to the range replaces its base segment, which takes every column."""
         position, new_records = record_range.position, record_range.batch_records
-        if position in self._merged_positions or position in self._reader.obsolete_positions:
+        if position in self._replaced_positions or position in self._reader.obsolete_positions:
             return True
         if new_records is None or not record_range.is_whole_partition:
             return not record_range.is_whole_partition

@@ -1,4 +1,5 @@
 import io
+import random
 
 import numpy as np
 import pyarrow as pa
@@ -95,13 +96,57 @@ def test_cleared_segment_has_the_remaining_records_and_no_value_of_the_others(se
             assert (word.tobytes() in bytes(data)) == (word in remaining_words)
     for word in user_hashes[:, 0]:
         assert segments.may_contain_users(user_filter, np.array([word])) == (word.tobytes() in bytes(data))
-    for value in filter(None, table["labels"].to_pylist() if has_extra_values else []):
-        assert (value.encode() in bytes(data)) == (value in remaining["labels"].to_pylist())
     # Nothing but the header, the dictionaries and the remaining rows is left.
     rows_size = segments.RowSegmentReader(data).count_row_bytes() + packed_rows.PADDING_BYTES
     all_rows = np.arange(remaining.num_rows)
     clear_ranges(data, segments.RowSegmentReader(data).list_cleared_ranges(all_rows)[0])
     assert not any(user_filter) and not any(data[-rows_size:])
+
+
+def clear_unless_values_remain(table: pa.Table, rows: np.ndarray) -> bytes | None:
+    data = segments.encode_segment(table)[0]
+    if (reader := segments.RowSegmentReader(data)).retains_values(rows):
+        return None
+    clear_ranges(data, reader.list_cleared_ranges(rows)[0])
+    return bytes(data)
+
+
+def decode_fields(data: bytes) -> dict:
+    """Return the width, the minimum and the values, also under nulls, of each field that is no position or size."""
+    reader = segments.RowSegmentReader(data)
+    names = reader._header.fields.keys() - {"user_hash", *reader._header.string_names}
+    fields = {name: (reader._header.fields[name][1:], reader._read_field(name).tolist()) for name in names}
+    return fields | {"label values": reader._read_label_values().to_pylist(), "columns": reader._header.extra_columns}
+
+
+FIELD_VALUES = {
+    "created_at": [1_700_000_000_123_457, 1_700_000_000_123_458, 1_700_086_400_000_000, 1_600_000_000_000_001, None],
+    "weight": [0.3719, 0.372, 1.0, 25.0, None],
+    "label": [0, 1, None],
+    "labels": ['{"a":1}', '{"b":1}', '{"c":0}', None],
+    "batch_number": [1, 2, 3, 77],
+    "revision": [0, 1, 1_700_000_000],
+    "record_id": ["id", "longer id", None],
+}
+
+
+@pytest.mark.parametrize("name", FIELD_VALUES)
+def test_cleared_segment_has_the_fields_of_one_that_never_had_the_rows(name: str) -> None:
+    table, generator, cleared_count = create_segment_table(6), random.Random(name), 0
+    for _ in range(300):
+        values = generator.choices(generator.sample(FIELD_VALUES[name], generator.randint(1, 3)), k=table.num_rows)
+        if name in table.column_names:
+            column = pa.array(values, table[name].type)
+            original = table.set_column(table.column_names.index(name), name, column)
+        else:
+            field = WEIGHT_FIELD if name == "weight" else LABELS_FIELD
+            original = table.append_column(field, [pa.array(values, field.type)])
+        rows = np.sort(generator.sample(range(4), generator.randint(1, 2)))
+        if (data := clear_unless_values_remain(original, rows)) is not None:
+            expected_data = bytes(segments.encode_segment(remove_rows(original, rows))[0])
+            assert decode_fields(data) == decode_fields(expected_data), f"{values=}, {rows=}"
+            cleared_count += 1
+    assert 30 < cleared_count < 300
 
 
 def test_rows_that_a_disk_has_lost_are_not_taken_for_cleared_ones() -> None:

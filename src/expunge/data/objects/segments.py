@@ -6,12 +6,15 @@ Each record is one range of bytes, so a purge *clears* it, by overwriting it wit
     MAGIC, the size of the header (uint32), the header (MessagePack)
     the number of remaining rows, as that many bytes of 1, and zeros up to a multiple of 8 bytes
     the user filter: the first word of each distinct user hash, in ascending order
-    each distinct value of the column `labels`, with a newline between them
+    each distinct value of the column `labels`, in ascending order and with a newline between them
     the rows (`packed_rows.py`), and PADDING_BYTES of zeros
 
 With the user filter, an erasure finds the affected segments without reading their records. A purge also clears each
-of its words, and each value of `labels`, to which no remaining row refers. It lowers the number of rows by
-clearing too. A restore without a digest needs that number to tell a cleared row from one that a disk has lost.
+of its words to which no remaining row refers. It lowers the number of rows by clearing too. A restore without a
+digest needs that number to tell a cleared row from one that a disk has lost.
+
+P8: the header's fields and the values of `labels` outlast a row. So rows are cleared only if the remaining ones would
+be encoded in the same way without them (`RowSegmentReader.retains_values`).
 """
 
 import functools
@@ -51,6 +54,7 @@ _NULL_LABEL = 2
 # Ends the name of the field that is 1 if a column is not null.
 _VALIDITY_SUFFIX = "/is_valid"
 _EXTRA_FEATURES = "extra_features"
+_NULLABLE_FIELD_NAMES = ("created_at", "weight")
 _Count = Annotated[int, msgspec.Meta(ge=0, lt=2**32)]
 # The bit offset, the width and the minimum. The limits keep a read within PADDING_BYTES of the row's start.
 _Field = tuple[
@@ -112,9 +116,16 @@ def _count_field_bytes(fields: np.ndarray) -> int:
     return (int((fields[:, 0] + fields[:, 1]).max()) + 7) // 8
 
 
-def _fill_nulls(values: np.ndarray, is_valid: np.ndarray) -> np.ndarray:
-    """A null takes the lowest valid value, so that it does not widen the field."""
-    return values if is_valid.all() or not is_valid.any() else np.where(is_valid, values, values[is_valid].min())
+def _encode_columns(columns: dict[str, np.ndarray]) -> tuple[np.ndarray, list[np.ndarray]]:
+    """Return the fields for the valid values of `columns`, and each column with its field's minimum for a null."""
+    masks = {name: columns[name + _VALIDITY_SUFFIX] != 0 for name in _NULLABLE_FIELD_NAMES if name in columns}
+    masks = {name: mask for name, mask in masks.items() if not mask.all()}
+    valid_values = {name: columns[name][mask] if mask.any() else np.zeros(1, np.int64) for name, mask in masks.items()}
+    fields = packed_rows.create_fields(list((columns | valid_values).values()))
+    return fields, [
+        np.where(masks[name], values, minimum) if name in masks else values
+        for (name, values), minimum in zip(columns.items(), fields[:, 2], strict=True)
+    ]
 
 
 def encode_segment(table: pa.Table) -> tuple[memoryview, ByteRange]:
@@ -133,19 +144,20 @@ def encode_segment(table: pa.Table) -> tuple[memoryview, ByteRange]:
         **{name: np.diff(offsets) for name, (_, offsets) in strings.items()},
         "batch_number": np.asarray(table["batch_number"]),
         "revision": get_revisions(table),
-        "created_at": _fill_nulls(get_microseconds(table["created_at"]), get_validity(table["created_at"])),
+        "created_at": get_microseconds(table["created_at"]),
     }
     label_values = b""
     if "labels" in extra_columns:
         encoded = get_contiguous_array(table["labels"]).fill_null("").dictionary_encode()
-        columns["labels"] = np.asarray(encoded.indices)
-        label_values = "\n".join(encoded.dictionary.to_pylist()).encode()
+        # P8: the order of first occurrence would show the value of a cleared row.
+        order = np.asarray(pc.sort_indices(encoded.dictionary))
+        columns["labels"] = np.argsort(order)[np.asarray(encoded.indices)]
+        label_values = "\n".join(encoded.dictionary.take(order).to_pylist()).encode()
     if "weight" in extra_columns:
-        weight_bits = np.asarray(table["weight"].fill_null(0)).view(np.uint32)
-        columns["weight"] = _fill_nulls(weight_bits, get_validity(table["weight"]))
+        columns["weight"] = np.asarray(table["weight"].fill_null(0)).view(np.uint32)
     for name in ("record_id", "created_at", *(name for name in extra_columns if name != "labels")):
         columns[name + _VALIDITY_SUFFIX] = get_validity(table[name])
-    fields = packed_rows.create_fields(list(columns.values()))
+    fields, field_values = _encode_columns(columns)
 
     named_fields = dict(zip(columns, fields.tolist(), strict=True))
     counts = table.num_rows, len(distinct_users), len(label_values)
@@ -161,7 +173,7 @@ def encode_segment(table: pa.Table) -> tuple[memoryview, ByteRange]:
     row_ends = len(prefix) + np.cumsum(row_sizes)
     data, starts = np.zeros(row_ends[-1] + PADDING_BYTES, np.uint8), row_ends - row_sizes
     data[: len(prefix)] = np.frombuffer(prefix, np.uint8)
-    packed_rows.write_fields(data, starts, fields, np.array(list(columns.values()), np.int64))
+    packed_rows.write_fields(data, starts, fields, np.array(field_values, np.int64))
     starts += field_bytes
     hashes = np.column_stack([get_hashes(table["record_hash"]), user_hashes[:, 1]]).ravel().view(np.uint8)
     for values, offsets in [(hashes, np.arange(0, len(hashes) + 1, HASH_BYTES)), *strings.values()]:
@@ -241,6 +253,7 @@ class RowSegmentReader:
         self.row_count, expected_count = len(self._starts), np.count_nonzero(self.data[header_end:count_end])
         if not 0 < self.row_count == expected_count:
             raise InvariantError(f"a segment has {self.row_count} rows, expected {expected_count}")
+        self.has_cleared_rows = self.row_count < header.row_count
         self.has_revisions = any(header.fields["revision"][1:])
         self.has_extra_values = bool(header.extra_columns) or header.fields["label"][1:] not in ((0, 0), (0, 1), (1, 0))
 
@@ -276,12 +289,27 @@ class RowSegmentReader:
         ranges.append(self._count_offset + np.array([[self.row_count - len(rows), self.row_count]]))
         word_starts = self._filter_offset + 8 * _find_unused_entries(self._user_indexes, rows)
         ranges.append(np.column_stack([word_starts, word_starts + 8]))
-        if "labels" in self._header.fields:
-            value_sizes = np.asarray(pc.binary_length(self._read_label_values()))
-            value_ends = self._labels_offset + np.cumsum(value_sizes + 1) - 1
-            indexes = _find_unused_entries(self._read_field("labels"), rows)
-            ranges.append(np.column_stack([value_ends - value_sizes, value_ends])[indexes])
         return encode_ranges(np.concatenate(ranges)), int(sizes.sum() - sizes[rows].sum())
+
+    def retains_values(self, rows: np.ndarray) -> bool:
+        """Return whether the segment would show more than the position and size of a row, once `rows` are cleared.
+
+        That includes the rows that are cleared already. At least one row must remain.
+        """
+        starts = np.delete(self._starts, rows)
+        # These fields hold a position and sizes.
+        layout_names = {"user_hash", *self._header.string_names}
+        indexes = {name: index for index, name in enumerate(self._field_names) if name not in layout_names}
+        columns = {
+            name: packed_rows.read_field(self.data, starts, self._fields, index) for name, index in indexes.items()
+        }
+        if "labels" in columns:
+            values = self._read_label_values().to_pylist()
+            if values != sorted(values[index] for index in np.unique(columns["labels"])):
+                return True
+        fields, field_values = _encode_columns(columns)
+        has_same_fields = np.array_equal(fields[:, 1:], self._fields[list(indexes.values()), 1:])
+        return not has_same_fields or not all(map(np.array_equal, field_values, columns.values()))
 
     def count_row_bytes(self) -> int:
         """Return the size of all rows, including the cleared ones."""
@@ -315,7 +343,9 @@ class RowSegmentReader:
                 return self._create_array(name, pa.int8(), self._labels)
             case "labels":
                 values = self._read_label_values()
-                values = pc.if_else(pc.greater(values, "\1"), values, None)  # The others are empty or cleared.
+                values = pc.if_else(
+                    pc.greater(values, "\1"), values, None
+                )  # The others are empty, or 0.8.0 cleared them.
                 return pa.DictionaryArray.from_arrays(self._read_field(name), values)
             case "user_hash":
                 return create_hash_column(self._users.take(self._user_indexes, axis=0))

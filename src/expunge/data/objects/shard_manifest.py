@@ -38,7 +38,7 @@ class Partition(Message, frozen=True):
     delta: Segment | None = None
     # Whether a segment holds a record that was erased through the manifest's `erasure_sequence`.
     has_erased_records: bool = False
-    # Zero unless the previous partition can hold records of the same slice.
+    # Zero unless the previous partition can hold records of the same slice. Else that of the first record of `base`.
     start_hash_word: int = 0
 
     def list_segments(self) -> list[Segment]:
