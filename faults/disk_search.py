@@ -44,7 +44,7 @@ def read_assembled_file(path: Path) -> bytes:
     data = path.read_bytes()
     with contextlib.suppress(ValueError, LookupError, msgspec.DecodeError):
         if data.startswith(b"EXPOVRLY"):
-            _, predecessor_name, ranges = msgspec.msgpack.decode(data[28:])[1][path.name]
+            _, predecessor_name, ranges, *_ = msgspec.msgpack.decode(data[28:])[1][path.name]
             try:
                 result = bytearray(path.with_name(f"{path.name}~{predecessor_name}").read_bytes())
             except FileNotFoundError:

@@ -256,6 +256,10 @@ No program can decide these cases. Each entry has the argument.
 
 ## Fixed bugs
 
+- [The scrub of the objects reads the page cache](bugs/store-scrub-reads-page-cache.md)
+- [A purge keeps an erased record's date, weight, label or hash](bugs/purge-keeps-field-values.md)
+- [On btrfs, purged text stays in allocated blocks](bugs/purge-copy-on-write-keeps-text.md)
+- [A bad sector in a base keeps purged text, or stops the store](bugs/purge-bad-sector-in-base.md)
 - [A stalled upload is called invalid](bugs/stalled-upload-called-invalid.md)
 - [On a slow link, an upload never ends](bugs/slow-link-upload-never-ends.md)
 - [The SDK stores an infinite weight as 1](bugs/sdk-infinite-weight-stored-as-one.md)

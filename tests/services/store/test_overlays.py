@@ -1,11 +1,13 @@
 """A purge writes overlays. P8: once the predecessor is deleted, no file holds what the overlay clears."""
 
 import contextlib
+import errno
 import itertools
 import os
 import random
 import shutil
 from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -13,8 +15,9 @@ import pytest
 from expunge.data.objects.cleared_ranges import ObjectPatch, encode_ranges
 from expunge.formats import ObjectReference
 from expunge.services.store import overlay_files
-from expunge.services.store.object_disk import ObjectDisk
-from expunge.storage.disk import durability
+from expunge.services.store.object_disk import INVALID_SIZE, ObjectDisk
+from expunge.services.store.overlay_files import UnclearedBasesError
+from expunge.storage.disk import durability, file_systems
 from expunge.storage.disk.durability import UNPACED
 from expunge.storage.disk.file_groups import FileGroups
 from expunge.storage.objects import overlays
@@ -82,6 +85,11 @@ def record_sizes(write, sizes):
         return write(descriptor, data, *offset)
 
     return write_and_record
+
+
+@pytest.fixture(autouse=True)
+def assume_overwriting_file_system(monkeypatch):
+    monkeypatch.setattr(overlay_files, "is_overwritten_in_place", lambda directory: True)
 
 
 @pytest.fixture
@@ -167,10 +175,84 @@ async def test_damaged_or_replaced_overlay_keeps_no_erased_byte(disk: Disk, dama
         with open(next(path.parent.glob("*~*")) if damage == "base" else path, "r+b") as file:
             file.seek({"header": 10, "ranges": path.stat().st_size - 6, "base": 2000}[damage])
             file.write(b"damage")
-    await disk.delete_versions(0)
+    with pytest.raises(UnclearedBasesError) if damage == "base" else contextlib.nullcontext():
+        await disk.delete_versions(0)
     assert not disk.holds_row(1000)
     with contextlib.nullcontext() if damage == "repair" else pytest.raises(CorruptCopyError):
         assert disk.is_readable(1)
+
+
+def add_bad_sector(monkeypatch, path: Path, bad_offset: int):
+    """As on Linux, a read of the file at `path` ends before `bad_offset`, and fails if it starts there."""
+    file, preadv = path.open("rb"), os.preadv  # While it is open, no other file gets its inode.
+    status = os.fstat(file.fileno())
+
+    def read_before_bad_sector(descriptor, buffers, offset, *flags):
+        if os.path.samestat(os.fstat(descriptor), status) and offset <= bad_offset:
+            if offset == bad_offset:
+                raise OSError(errno.EIO, "bad sector")
+            buffers = [buffers[0][: bad_offset - offset]]
+        return preadv(descriptor, buffers, offset, *flags)
+
+    monkeypatch.setattr(os, "preadv", read_before_bad_sector)
+    return file
+
+
+@pytest.mark.parametrize("has_foreign_link", [False, True])
+@pytest.mark.parametrize("bad_offset", [0, 40_960])
+async def test_bad_sector_fails_the_deletion_until_repair(disk: Disk, bad_offset, has_foreign_link, monkeypatch):
+    await disk.write_version(1, 0, 1000)
+    old_key, new_key = disk.get_reference(0).key, disk.get_reference(1).key
+    if has_foreign_link:
+        os.link(disk.path / old_key, disk.path.with_name("link"))
+    with add_bad_sector(monkeypatch, disk.path / old_key, bad_offset):
+        with pytest.raises(UnclearedBasesError):
+            await disk.delete_versions(0)
+        assert disk.restart() == {old_key: INVALID_SIZE, new_key: INVALID_SIZE}
+        await disk.files.write_group("shard-0", [(disk.get_reference(1), disk.versions[1])], IoClass.REPAIR)
+        await disk.delete_versions(0)
+        assert [path.read_bytes() for path in list_files(disk.path)] == [disk.versions[1]]
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+async def test_store_confirms_a_sweep_only_after_it_has_replaced_a_bad_base(cluster, is_restarted, monkeypatch):
+    objects, data = cluster.open_objects(), create_segment(1000)
+    base, reference = await objects.put("shard-0/1-segment-0", create_segment()), create_reference(2, data)
+    await wait_until_async(lambda: len(cluster.list_holders(base.key)) == 3)
+    patch = ObjectPatch(base.key, encode_ranges(np.array([[100_000, 100_100]])))
+    await objects.put_group([(reference, data)], IoClass.PURGE, {reference.key: patch})
+    await wait_until_async(lambda: len(cluster.list_holders(reference.key)) == 3)
+    path, shard = cluster.get_path(1, base.key), await put_shard(objects, 2, [reference])
+    with add_bad_sector(monkeypatch, path, 40_960):
+        if is_restarted:
+            await cluster.stop_nodes(1)
+            path.unlink()
+            await cluster.start_nodes(1)
+        await cluster.sweep(last_attempt_id=2, shards=[shard])
+        assert [item.read_bytes() for item in path.parent.glob("*segment*")] == [data]
+
+
+@pytest.mark.parametrize("has_old_overlay", [False, True])
+async def test_file_is_replaced_on_a_file_system_that_does_not_overwrite(disk: Disk, has_old_overlay, monkeypatch):
+    if has_old_overlay:
+        await disk.write_version(1, 0, 1000)
+    monkeypatch.setattr(overlay_files, "is_overwritten_in_place", lambda directory: False)
+    if not has_old_overlay:
+        await disk.write_version(1, 0, 1000)
+    with open(disk.path / disk.get_reference(0).key, "rb") as old_file:
+        await disk.delete_versions(0)
+        assert os.fstat(old_file.fileno()).st_nlink == 0
+    assert [path.read_bytes() for path in list_files(disk.path)] == [disk.versions[1]]
+
+
+@pytest.mark.parametrize(
+    ("directory", "expected"), [("/a", True), ("/a/b/objects", False), ("/a/bc", True), ("/z", False), ("/h/i", False)]
+)
+def test_only_known_file_systems_overwrite(directory, expected, monkeypatch):
+    mounts = [("/", "overlay"), ("/a", "ext4"), ("/a/b", "btrfs"), ("/h/i", "xfs"), ("/h", "zfs")]
+    partitions = [SimpleNamespace(mountpoint=path, fstype=name) for path, name in mounts]
+    monkeypatch.setattr(file_systems.psutil, "disk_partitions", lambda all: partitions)
+    assert file_systems.is_overwritten_in_place.__wrapped__(directory) == expected
 
 
 class CrashError(BaseException):

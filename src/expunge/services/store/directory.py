@@ -28,8 +28,9 @@ from expunge.errors import AttemptClosedError, DiskFullError, InvalidInputError,
 from expunge.formats import BATCH_GROUP, ObjectReference
 from expunge.services.store.buffer_pool import Buffer, BufferPool
 from expunge.services.store.io_scheduler import THREAD_COUNT
-from expunge.services.store.object_disk import ObjectDisk
+from expunge.services.store.object_disk import INVALID_SIZE, ObjectDisk
 from expunge.services.store.options import StoreOptions
+from expunge.services.store.overlay_files import UnclearedBasesError
 from expunge.services.store.references import References, get_group
 from expunge.storage.disk.durability import Pacing, create_disk_error
 from expunge.storage.objects.files import CorruptCopyError, get_object_path
@@ -38,8 +39,8 @@ from expunge.storage.objects.protocol import ObjectGroup, ObjectRange, get_whole
 
 logger = logging.getLogger(__name__)
 
-# The size in the index of an object that is being written, or was found corrupt or missing.
-INVALID_SIZE = -1
+# A confirmation reads a copy from the device only once in this time, so that a request that timed out can be repeated.
+_CONFIRMATION_SECONDS = 60
 # Batches alone never take the free space below the reserve, so a disk counts as full slightly above it.
 _SMALL_BATCH_BYTES = 1024**2
 # An import pauses up to this much earlier, for its requests in progress and for live records.
@@ -82,6 +83,8 @@ class ObjectDirectory:
         self._is_restoring = options.is_restoring
         self._pending_write_bytes = 0
         self._operations: dict[str, asyncio.Future[None]] = {}
+        # By key, until when its last confirmation from the device counts.
+        self._confirmation_deadlines: dict[str, float] = {}
         # These threads never wait for the disk.
         self._buffer_executor = ThreadPoolExecutor(THREAD_COUNT, "buffers")
 
@@ -205,8 +208,20 @@ class ObjectDirectory:
             self.invalidate_copy(key)
         return None
 
+    async def verify_on_device(self, reference: ObjectReference, io_class: IoClass) -> bool:
+        """Return whether the device holds a valid copy. Repair replaces one that is damaged there."""
+        key = reference.key
+        while self.has_copy(reference) and key not in self.buffered:
+            change_count = self.change_counts[get_group(key)]
+            if await self.disk.verify_on_device(reference, io_class):
+                return True
+            if change_count == self.change_counts[get_group(key)]:  # Otherwise a write may have followed.
+                self.invalidate_copy(key)
+                break
+        return False
+
     async def confirm_copy(self, reference: ObjectReference) -> bool:
-        """Return whether this node has a valid copy, after making it durable."""
+        """Return whether this node's device has a valid copy, after making it durable."""
         if not self.has_copy(reference) or await self.read(get_whole_range(reference), IoClass.REPAIR) is None:
             return False
         try:
@@ -214,6 +229,10 @@ class ObjectDirectory:
             await self.disk.sync_file(reference.key)
         except (OSError, UnavailableError, AttemptClosedError):
             return False
+        if time.monotonic() >= self._confirmation_deadlines.get(reference.key, 0):
+            if not await self.verify_on_device(reference, IoClass.REPAIR):
+                return False
+            self._confirmation_deadlines[reference.key] = time.monotonic() + _CONFIRMATION_SECONDS
         return True
 
     async def write_group(
@@ -319,8 +338,13 @@ class ObjectDirectory:
 
         async def delete_objects() -> None:
             await self._release_buffers(buffered_objects)
-            if file_sizes:
-                await self.disk.delete_files(group, file_sizes)
+            try:
+                if file_sizes:
+                    await self.disk.delete_files(group, file_sizes)
+            except UnclearedBasesError as error:
+                for name in error.object_names:
+                    self.invalidate_copy(f"{group}/{name}")
+                raise
             for key in keys:
                 del sizes[key]
             self.change_counts[group] += 1
@@ -377,6 +401,7 @@ class ObjectDirectory:
         if not is_copied_batch_key(key):
             self._group_bytes[group] += max(0, size) - max(0, self.sizes[group].get(key, 0))
         self.sizes[group][key] = size
+        self._confirmation_deadlines.pop(key, None)
         self.change_counts[group] += 1
 
 

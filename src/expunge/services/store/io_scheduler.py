@@ -155,6 +155,9 @@ class IoScheduler:
             self._executors[io_class], function, self._create_pacing(io_class)
         )
 
+    def is_idle(self) -> bool:
+        return self._active_count == 0
+
     def run_deletion(self, function: Callable[[Pacing], Result]) -> asyncio.Future[Result]:
         """Like `run` for the class PURGE, in other threads, so that no rewrite holds its shard behind a sweep."""
         pacing = self._create_pacing(IoClass.PURGE)

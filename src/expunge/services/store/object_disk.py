@@ -14,7 +14,13 @@ from expunge.data.objects.cleared_ranges import ObjectPatch
 from expunge.data.objects.object_kinds import ObjectKind, get_object_kind
 from expunge.formats import BATCH_GROUP, ObjectReference
 from expunge.services.store.io_scheduler import THREAD_COUNT, IoScheduler
-from expunge.services.store.overlay_files import apply_patch, clear_bases, list_shared_names, write_overlays
+from expunge.services.store.overlay_files import (
+    UnclearedBasesError,
+    apply_patch,
+    clear_bases,
+    list_shared_names,
+    write_overlays,
+)
 from expunge.storage.disk.durability import (
     MAX_STEP_BYTES,
     SYNC_COST_BYTES,
@@ -32,6 +38,7 @@ from expunge.storage.objects.files import (
     INLINE_READ_BYTES,
     KEY_PATTERN,
     get_object_path,
+    is_intact_on_device,
     read_cached_range,
     read_file_range,
 )
@@ -42,6 +49,8 @@ from expunge.storage.objects.protocol import ObjectGroup, ObjectRange
 
 logger = logging.getLogger(__name__)
 
+# The size in the index of an object that is being written, or was found corrupt or missing.
+INVALID_SIZE = -1
 # A write of records up to this size is not bulk I/O. It is one of the small synced writes that pacing protects.
 _MAX_UNPACED_BYTES = 256 * 1024
 # With fewer shards on a node, a wave writes too few files to be worth the memory of native calls.
@@ -90,12 +99,24 @@ class ObjectDisk:
             self._file_groups.delete_files(str(directory), dict.fromkeys(temporary_paths, 0))
             if overlay_keys:
                 self._overlay_groups.add(directory.name)
-                clear_bases(str(directory), self._file_groups, UNPACED)
-                for key in overlay_keys & sizes[directory.name].keys():
-                    overlay = read_overlays(path := f"{self.path}/{key}").get(os.path.basename(key))
-                    sizes[directory.name][key] = overlay.size if overlay else os.path.getsize(path)
+                sizes[directory.name] |= self._finish_overlays(directory, overlay_keys & sizes[directory.name].keys())
             self._add_group(directory.name)
         return sizes
+
+    def _finish_overlays(self, directory: Path, keys: set[str]) -> dict[str, int]:
+        """Clear the bases that an earlier process has left. Return the sizes of `keys`, which had a base."""
+        sizes, invalid_names = dict.fromkeys(keys, INVALID_SIZE), list[str]()
+        try:
+            clear_bases(str(directory), self._file_groups, UNPACED)
+        except UnclearedBasesError as error:
+            logger.error("%s: %s", directory.name, error)
+            # P8: with its predecessor in the index, no sweep is complete until the base is cleared or gone.
+            invalid_names = [*error.object_names, *error.predecessor_names]
+        for key in keys:
+            with contextlib.suppress(OSError):
+                overlay = read_overlays(path := f"{self.path}/{key}").get(os.path.basename(key))
+                sizes[key] = overlay.size if overlay else os.path.getsize(path)
+        return sizes | {f"{directory.name}/{name}": INVALID_SIZE for name in invalid_names}
 
     def list_changed_groups(self) -> dict[str, set[str]]:
         """Return the keys of the files of each group whose directory has recently changed or vanished. This blocks.
@@ -133,6 +154,17 @@ class ObjectDisk:
                 return read_file_range(self.path, object_range)
 
         return await self.scheduler.run(io_class, read_from_disk)
+
+    def verify_on_device(self, reference: ObjectReference, io_class: IoClass) -> asyncio.Future[bool]:
+        def read_and_verify(pacing: Pacing) -> bool:
+            # The scheduler would take the throughput of a lone scrub of small files for the disk's capacity.
+            is_unpaced = (
+                io_class is IoClass.BACKGROUND and reference.size <= MAX_STEP_BYTES and self.scheduler.is_idle()
+            )
+            with (UNPACED if is_unpaced else pacing).pace_step(reference.size):
+                return is_intact_on_device(self.path, reference)
+
+        return self.scheduler.run(io_class, read_and_verify)
 
     def verify_patches(self, patches: Mapping[ObjectReference, ObjectPatch]) -> asyncio.Future[None]:
         """Raise NotFoundError unless each patch produces its object."""
@@ -211,10 +243,12 @@ class ObjectDisk:
 
         def delete_segments(pacing: Pacing) -> None:
             with overlay_lock:
-                has_overlays = group in self._overlay_groups and os.path.exists(directory := f"{self.path}/{group}")
-                if has_overlays:
-                    shared_paths = {f"{directory}/{name}" for name in list_shared_names(directory)}
-                    paths.update(dict.fromkeys(shared_paths.intersection(paths), 0))
+                directory, has_overlays = f"{self.path}/{group}", False
+                if group in self._overlay_groups:
+                    with contextlib.suppress(FileNotFoundError):
+                        shared_paths = {f"{directory}/{name}" for name in list_shared_names(directory)}
+                        paths.update(dict.fromkeys(shared_paths.intersection(paths), 0))
+                        has_overlays = True
                 delete_paths(pacing)
                 if has_overlays:
                     clear_bases(directory, self._file_groups, pacing)

@@ -1,14 +1,16 @@
 """Writes purged segments as overlays of their predecessors' files, and clears such a base once it is not shared.
 
 P8: a base holds only bytes of its own object or of the predecessor that its name states. The deletion of that
-predecessor ends only when the base is durably cleared. The names alone tell what a crash left undone, and the overlay
-is the redo log. An interrupted write leaves each sector old or new, and both have the same remaining records.
+predecessor ends only when the base is durably cleared and has its object's digest, or is gone. The names alone tell
+what a crash left undone, and the overlay is the redo log. An interrupted write leaves each sector old or new, and both
+have the same remaining records.
 See `storage/objects/overlays.py` for the files, and journal/decisions/purge-in-place.md.
 
 The caller excludes the other calls for a directory, and the deletion of its files.
 """
 
 import contextlib
+import errno
 import os
 from collections.abc import Iterable, Iterator, Mapping
 from typing import NamedTuple
@@ -25,6 +27,7 @@ from expunge.storage.disk.durability import (
     sync_path,
 )
 from expunge.storage.disk.file_groups import FileGroups
+from expunge.storage.disk.file_systems import is_overwritten_in_place
 from expunge.storage.objects.files import get_object_path
 from expunge.storage.objects.interface import compute_digest
 from expunge.storage.objects.overlays import (
@@ -63,8 +66,8 @@ def write_overlays(
     for reference, patch in patches.items():
         directory, name = os.path.split(get_object_path(objects_directory, reference.key))
         predecessor_path = get_object_path(objects_directory, patch.base_key)
-        if _link_base(f"{directory}/{name}", predecessor_path):
-            overlays[name] = Overlay(reference.size, os.path.basename(predecessor_path), patch.ranges)
+        if is_overwritten_in_place(objects_directory) and _link_base(f"{directory}/{name}", predecessor_path):
+            overlays[name] = Overlay(reference.size, os.path.basename(predecessor_path), patch.ranges, reference.digest)
         else:
             whole_objects.append(reference)
     if overlays:
@@ -90,11 +93,21 @@ def _link_base(path: str, predecessor_path: str) -> bool:
     return False
 
 
+class UnclearedBasesError(OSError):
+    """Bases that could not be cleared stay, with their overlays. A whole file from repair makes each removable."""
+
+    def __init__(self, errors: Mapping[str, OSError]) -> None:
+        name, error = next(iter(errors.items()))
+        super().__init__(error.errno, f"cannot clear {len(errors)} base(s), such as {name}: {error}")
+        self.object_names, _, self.predecessor_names = zip(
+            *(name.partition(BASE_SEPARATOR) for name in errors), strict=True
+        )
+
+
 class _Base(NamedTuple):
     path: str
     object_path: str
-    ranges: bytes
-    size: int
+    overlay: Overlay
     # The start and the end of each write.
     extents: list[list[int]]
 
@@ -104,11 +117,15 @@ class _Base(NamedTuple):
 
 
 def clear_bases(directory: str, files: FileGroups, pacing: Pacing) -> None:
-    """Durably delete the bases that have no overlay, and make each that has no predecessor the file of its object."""
+    """Durably delete the bases that have no overlay, and make each that has no predecessor the file of its object.
+
+    Raises UnclearedBasesError after it has finished all other bases.
+    """
     with os.scandir(directory) as entries:
         names = {entry.name: entry.inode() for entry in entries}
     # The overlays of one write share a file. It is read once for each inode.
     has_changed, bases, overlay_files = False, list[_Base](), dict[int, dict[str, Overlay]]()
+    errors: dict[str, OSError] = {}
     name_pairs = [name.partition(BASE_SEPARATOR)[::2] for name in names if BASE_SEPARATOR in name]
     # The deletions come first, because they can leave another base with a single link.
     for name, predecessor_name in sorted(name_pairs, key=lambda pair: pair[0] in names):
@@ -116,27 +133,47 @@ def clear_bases(directory: str, files: FileGroups, pacing: Pacing) -> None:
             continue
         path = f"{directory}/{name}"
         base_path, has_changed = get_base_path(path, predecessor_name), True
-        if name in names and name not in overlay_files.get(names[name], ()):
-            overlay_files[names[name]] = read_overlays(path)
-        overlay, status = overlay_files[names[name]].get(name) if name in names else None, os.stat(base_path)
-        if overlay and overlay.predecessor_name == predecessor_name:
-            if status.st_nlink == 1:
-                bases.append(_Base(base_path, path, overlay.ranges, status.st_size, list_extents(overlay.ranges)))
-                continue
-            replace_files({path: read_object_range(path)}, should_sync=True, pacing=pacing)
-        with pacing.pace_step(get_deletion_cost(status.st_size)):
-            os.unlink(base_path)
+        with _record_error(errors, base_path):
+            if name in names and name not in overlay_files.get(names[name], ()):
+                overlay_files[names[name]] = read_overlays(path)
+            overlay, status = overlay_files[names[name]].get(name) if name in names else None, os.stat(base_path)
+            if overlay and overlay.predecessor_name == predecessor_name:
+                if status.st_nlink == 1 and is_overwritten_in_place(os.path.dirname(directory)):
+                    bases.append(_Base(base_path, path, overlay, list_extents(overlay.ranges)))
+                    continue
+                _verify_object(data := read_object_range(path), overlay)
+                replace_files({path: data}, should_sync=True, pacing=pacing)
+            with pacing.pace_step(get_deletion_cost(status.st_size)):
+                os.unlink(base_path)
     if has_changed and bases:
         sync_path(directory)  # No other link to a cleared base may return after a power loss.
     for step in _split_steps(bases, pacing.step_bytes):
         with pacing.pace_step(sum(base.cost_bytes for base in step)):
             for base in step:
-                _clear_base(base, files)
+                with _record_error(errors, base.path):
+                    _clear_base(base, files)
     for base in bases:
-        os.replace(base.path, base.object_path)
+        if os.path.basename(base.path) not in errors:
+            with _record_error(errors, base.path):
+                os.replace(base.path, base.object_path)
     if has_changed:
         with pacing.pace_step(SYNC_COST_BYTES):
             sync_path(directory)
+    if errors:
+        raise UnclearedBasesError(errors)
+
+
+@contextlib.contextmanager
+def _record_error(errors: dict[str, OSError], base_path: str) -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        errors[os.path.basename(base_path)] = error
+
+
+def _verify_object(data: memoryview, overlay: Overlay) -> None:
+    if len(data) != overlay.size or (overlay.digest and compute_digest(data) != overlay.digest):
+        raise OSError(errno.EIO, f"its {len(data)} bytes do not produce the object, with size={overlay.size}")
 
 
 def list_extents(ranges: bytes) -> list[list[int]]:
@@ -165,9 +202,10 @@ def _split_steps(bases: Iterable[_Base], step_bytes: int) -> Iterator[list[_Base
 
 def _clear_base(base: _Base, files: FileGroups) -> None:
     with open_descriptor(base.path, os.O_RDWR) as descriptor:
-        data = read_bytes(descriptor, 0, base.size)
-        clear_ranges(data, base.ranges)
+        data = read_bytes(descriptor, 0, os.fstat(descriptor).st_size)
+        clear_ranges(data, base.overlay.ranges)
         files.overwrite_extents(descriptor, data, base.extents)
+    _verify_object(data, base.overlay)
 
 
 def list_shared_names(directory: str) -> set[str]:

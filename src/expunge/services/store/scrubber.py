@@ -1,4 +1,4 @@
-"""Verifies every referenced durable copy in turn, and thereby keeps the segments in the page cache."""
+"""Verifies every referenced durable copy on the device in turn, and keeps the segments in the page cache."""
 
 import asyncio
 import random
@@ -6,6 +6,7 @@ import resource
 
 import psutil
 
+from expunge.formats import ObjectReference
 from expunge.services.store.directory import ObjectDirectory
 from expunge.services.store.options import StoreOptions
 from expunge.services.store.references import References
@@ -28,10 +29,11 @@ class Scrubber:
     async def scrub_copies(self) -> None:
         """Make one pass. The directory invalidates the copies that fail.
 
-        The pass is slow while it finds the copies in the page cache. After a restart or an import some are not, and a
-        wave would wait for them, so the pass then runs at the pace of the I/O scheduler.
+        Each copy is read twice: through the page cache, and at a slow pace from the device. After a restart or an
+        import some are not cached, and a wave would wait for them. The first reads then run at the pace of the I/O
+        scheduler, and the second ones follow at the end of the pass.
         """
-        directory, unpaused_count = self._directory, 0
+        directory, unpaused_count, deferred_references = self._directory, 0, list[ObjectReference]()
         for group in random.sample(list(directory.sizes), len(directory.sizes)):
             for key in list(directory.sizes[group]):
                 reference = self._references.get_reference(key)
@@ -42,7 +44,15 @@ class Scrubber:
                 if _count_read_blocks() > block_count and self._can_cache_copies():
                     unpaused_count = _UNPAUSED_COPY_COUNT
                 if (unpaused_count := unpaused_count - 1) < 0:
-                    await asyncio.sleep(max(reference.size, _MIN_SCRUB_BYTES) / self._options.scrub_bytes_per_second)
+                    await self._verify_on_device(reference)
+                else:
+                    deferred_references.append(reference)
+        for reference in filter(directory.has_copy, deferred_references):
+            await self._verify_on_device(reference)
+
+    async def _verify_on_device(self, reference: ObjectReference) -> None:
+        await self._directory.verify_on_device(reference, IoClass.BACKGROUND)
+        await asyncio.sleep(max(reference.size, _MIN_SCRUB_BYTES) / self._options.scrub_bytes_per_second)
 
     def _can_cache_copies(self) -> bool:
         """Without room for all, a faster pass would only evict other pages, again and again."""

@@ -8,7 +8,7 @@ from expunge.data.objects.checksums import matches_digest
 from expunge.errors import InvalidInputError
 from expunge.formats import ObjectReference
 from expunge.storage.objects.interface import compute_digest
-from expunge.storage.objects.overlays import read_object_range
+from expunge.storage.objects.overlays import read_object_from_device, read_object_range
 from expunge.storage.objects.protocol import ObjectRange
 
 KEY_PATTERN = re.compile(r"[a-z][a-z0-9-]{0,62}/[0-9]{1,20}-[\w.=+-]{0,180}", re.ASCII)
@@ -42,6 +42,15 @@ def read_file_range(objects_directory: str, object_range: ObjectRange) -> memory
     if not matches_digest(data, object_range.digest):
         raise CorruptCopyError(object_range.key)
     return data.toreadonly()
+
+
+def is_intact_on_device(objects_directory: str, reference: ObjectReference) -> bool:
+    """Return whether the device holds the object. Every other read may be answered by the page cache."""
+    try:
+        data = read_object_from_device(get_object_path(objects_directory, reference.key))
+    except OSError:
+        return False
+    return matches_digest(data, reference.digest)
 
 
 def read_cached_range(objects_directory: str, object_range: ObjectRange) -> memoryview | None:

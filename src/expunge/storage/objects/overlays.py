@@ -17,6 +17,7 @@ from expunge.data.objects.checksums import CHECKSUM_BYTES, compute_checksum
 from expunge.data.objects.cleared_ranges import clear_ranges
 from expunge.format_versions import OVERLAY_FORMAT
 from expunge.formats import Message
+from expunge.storage.disk.device_reads import read_from_device
 
 # No other object starts with these bytes.
 MAGIC = b"EXPOVRLY"
@@ -31,6 +32,8 @@ class Overlay(Message, frozen=True):
     predecessor_name: str
     # As in ObjectPatch.
     ranges: bytes
+    # That of the object. Empty in an overlay of release 0.8.0.
+    digest: bytes = b""
 
 
 class _Header(Message, frozen=True):
@@ -52,16 +55,24 @@ def encode_overlays(overlays: dict[str, Overlay]) -> bytes:
 
 
 def read_bytes(descriptor: int, offset: int, size: int, flags: int = 0) -> memoryview:
+    """Return fewer than `size` bytes only at the end of the file, or with `flags`."""
     # A bytearray would touch each new page while holding the GIL, which stalled a store for 0.3 s on one batch.
     data = np.empty(size, np.uint8).data
-    return data[: os.preadv(descriptor, [data], offset, flags)]
+    read_size = count = os.preadv(descriptor, [data], offset, flags)
+    # A read ends before a bad sector, and only the next one raises.
+    while count and read_size < size and not flags:
+        read_size += (count := os.preadv(descriptor, [data[read_size:]], offset + read_size))
+    return data[:read_size]
 
 
 def _decode_overlays(descriptor: int, prefix: memoryview, flags: int) -> dict[str, Overlay]:
     """Return the overlays in a file by their names. One with a damaged header counts as the object, and is corrupt."""
     if prefix[: len(MAGIC)] != MAGIC:
         return {}
-    data = read_bytes(descriptor, 0, os.fstat(descriptor).st_size, flags)
+    return _decode_overlay_file(read_bytes(descriptor, 0, os.fstat(descriptor).st_size, flags))
+
+
+def _decode_overlay_file(data: memoryview) -> dict[str, Overlay]:
     header_data = data[_HEADER_OFFSET:][: int.from_bytes(data[len(MAGIC) : _CHECKSUM_OFFSET], "little")]
     if compute_checksum([header_data]) != data[_CHECKSUM_OFFSET:_HEADER_OFFSET]:
         return {}
@@ -105,4 +116,17 @@ def read_object_range(path: str, offset: int = 0, size: int | None = None, flags
     finally:
         os.close(base_descriptor)
     clear_ranges(data, overlay.ranges, offset)
+    return data
+
+
+def read_object_from_device(path: str) -> memoryview:
+    """Return the unverified object as the device holds it."""
+    data = read_from_device(path)
+    if data[: len(MAGIC)] != MAGIC or (overlay := _decode_overlay_file(data).get(os.path.basename(path))) is None:
+        return data
+    try:
+        data = read_from_device(get_base_path(path, overlay.predecessor_name))
+    except FileNotFoundError:
+        return read_from_device(path)  # The base has replaced the overlay, or else the copy is corrupt.
+    clear_ranges(data, overlay.ranges)
     return data

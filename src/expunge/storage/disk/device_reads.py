@@ -1,0 +1,41 @@
+"""Reads what a device holds. The page cache hides a damaged sector until the file is evicted from it."""
+
+import errno
+import os
+from pathlib import Path
+
+import numpy as np
+
+# A direct read needs an address, an offset and a size that are multiples of the device's block size.
+_ALIGNMENT_BYTES = 4096
+# macOS has no such flag.
+_DIRECT_FLAG = getattr(os, "O_DIRECT", 0)
+
+
+def open_direct(path: str | Path) -> int:
+    """Return a descriptor whose reads bypass the page cache, and leave it as it is."""
+    try:
+        return os.open(path, os.O_RDONLY | _DIRECT_FLAG)
+    except OSError as error:
+        if error.errno != errno.EINVAL:
+            raise
+        return os.open(path, os.O_RDONLY)  # The file system has no direct reads, as tmpfs has no device.
+
+
+def read_direct(descriptor: int, offset: int, size: int) -> memoryview:
+    """Return `size` bytes from the aligned `offset` of an `open_direct` descriptor, or fewer at the end of the file."""
+    aligned_size = size + -size % _ALIGNMENT_BYTES
+    memory = np.empty(aligned_size + _ALIGNMENT_BYTES, np.uint8)
+    data, read_size = memory[-memory.ctypes.data % _ALIGNMENT_BYTES :][:aligned_size].data, 0
+    while read_size < size and (count := os.preadv(descriptor, [data[read_size:]], offset + read_size)):
+        if (read_size := read_size + count) % _ALIGNMENT_BYTES:
+            break
+    return data[: min(size, read_size)]
+
+
+def read_from_device(path: str | Path) -> memoryview:
+    descriptor = open_direct(path)
+    try:
+        return read_direct(descriptor, 0, os.fstat(descriptor).st_size)
+    finally:
+        os.close(descriptor)
