@@ -256,6 +256,13 @@ No program can decide these cases. Each entry has the argument.
 
 ## Fixed bugs
 
+- [A PyTorch module on two threads failed every audit](bugs/models-torch-threads-fail-audits.md)
+- [A declared file that was changed and restored within a job changed its weights](bugs/models-restored-file-changes-weights.md)
+- [An ensemble whose plug-in had failed its checks could be promoted](bugs/models-nonconforming-ensemble-is-promoted.md)
+- [Layers that a module called through a lambda never trained](bugs/models-layers-behind-lambda-never-train.md)
+- [A killed check marked a model as nonconforming for ever](bugs/models-killed-check-is-stored.md)
+- [A module's cache served one shard's weights for all](bugs/models-eval-cache-serves-other-weights.md)
+- [A write through `.data` kept a purged user in retrained models](bugs/models-data-write-keeps-erased-user.md)
 - [The scrub of the objects reads the page cache](bugs/store-scrub-reads-page-cache.md)
 - [A purge keeps an erased record's date, weight, label or hash](bugs/purge-keeps-field-values.md)
 - [On btrfs, purged text stays in allocated blocks](bugs/purge-copy-on-write-keeps-text.md)

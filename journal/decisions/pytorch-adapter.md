@@ -32,11 +32,11 @@ The first version kept one module for training and one for each version, with th
 
 The wrong guess was that the checks would catch state in a module. They catch state that always changes, and not state that a rare input changes.
 
-The rule now: only copies are called. A slice gets a new copy. In predictions, the identities and `_version` counters of all tensors are compared after each input, and a changed copy is discarded. The result of
+The rule now: only copies are called. A slice gets a new copy. In predictions, the `_version` counters of all tensors, and the contents of all attributes and containers, are compared after each input, and a changed copy is discarded. The result of
 that input is still right, since it started from an unchanged copy. Raising an error was the alternative, but it would refuse stock models with such a cache. The copies share the frozen parameters, because 90 MB for each slice and
 each thread would cost more than a small slice, so a change of one is an error. With `mean_weights`, an integer buffer that trains is refused, except a batch norm's count.
 
-No program can see every write: `.data` bypasses the counter, and a plain attribute has none. In training, the new copy covers attributes. The rest is a stated limit, and the checks find it if it happens on ordinary inputs.
+A write through `.data` bypasses the counter, so the template's tensors are [hashed after each job](../bugs/models-data-write-keeps-erased-user.md). A hash after each input would cost more than the forward pass.
 
 ## Mean weights
 

@@ -1,8 +1,14 @@
-"""The report of a plug-in's conformance checks never leaves its trainers without a pin."""
+"""The report of a plug-in's checks decides its promotion, and never leaves its trainers without a pin."""
+
+import pytest
+from msgspec.structs import replace
 
 from expunge import protocol
 from expunge.catalog import DEFAULT_ENSEMBLE_ID, DEFAULT_ENSEMBLE_NAME, ModelFingerprint
-from tests.support.control import ControlDriver
+from expunge.config import ModelConfig, ServingConfig
+from expunge.errors import ConflictError, PromotionPendingError
+from tests.control.test_ensembles import SPECIFICATION, create_ensemble, finish_jobs
+from tests.support.control import TICK_SECONDS, ControlDriver
 
 FINGERPRINT = ModelFingerprint("", (), bytes(8))
 
@@ -15,3 +21,48 @@ def test_report_that_follows_an_unpin_pins_the_trainers_again():
     driver.run_iteration(protocol.ReportModelCheck(DEFAULT_ENSEMBLE_ID, "", FINGERPRINT))
     ensemble = driver.machine.shards.catalog.get_ensemble(None)
     assert (ensemble.training_pin, ensemble.check_error) == (FINGERPRINT, "")
+
+
+def build_plug_in_ensemble(driver):
+    create_ensemble(driver, specification=replace(SPECIFICATION, model=ModelConfig("package:Model")))
+    for _ in range(100):
+        finish_jobs(driver)
+    return driver.machine.shards.catalog.get_ensemble("second").id
+
+
+def test_promotion_waits_for_the_checks_and_is_refused_if_they_fail():
+    ensemble_id = build_plug_in_ensemble(driver := ControlDriver())
+    with pytest.raises(PromotionPendingError, match="still being checked"):
+        driver.run_iteration(protocol.PromoteEnsemble("second"))
+    driver.run_iteration(protocol.ReportModelCheck(ensemble_id, "it fails (resumed_run)", FINGERPRINT))
+    with pytest.raises(ConflictError, match=r"resumed_run.*allow_nonconforming_model"):
+        driver.run_iteration(protocol.PromoteEnsemble("second"))
+    driver.run_iteration(protocol.ReportModelCheck(ensemble_id, "", FINGERPRINT))
+    driver.run_iteration(protocol.PromoteEnsemble("second"))
+    assert driver.machine.shards.catalog.promoted_id == ensemble_id
+
+
+def test_nonconforming_ensemble_is_promoted_if_the_configuration_allows_it():
+    driver = ControlDriver()
+    driver.config = replace(driver.config, serving=ServingConfig(allow_nonconforming_model=True))
+    driver.replace_leader()
+    ensemble_id = build_plug_in_ensemble(driver)
+    driver.run_iteration(protocol.ReportModelCheck(ensemble_id, "it fails (resumed_run)", FINGERPRINT))
+    driver.run_iteration(protocol.PromoteEnsemble("second"))
+    assert driver.machine.shards.catalog.promoted_id == ensemble_id
+
+
+@pytest.mark.parametrize(
+    ("reason", "is_repeated"),
+    [
+        (": the plug-in's process ended with status -9", True),
+        (" (separate_process): training failed in another process: ", True),
+        (": the plug-in's process ended with status -11", False),
+    ],
+)
+def test_check_that_the_previous_release_stored_after_a_kill_is_repeated(reason, is_repeated):
+    driver, error = ControlDriver(), f"model transformer fails `expunge check-model`{reason}"
+    driver.run_iteration(protocol.ReportModelCheck(DEFAULT_ENSEMBLE_ID, error, FINGERPRINT))
+    for _ in range(20):
+        driver.advance_time(TICK_SECONDS)
+    assert driver.machine.shards.catalog.get_ensemble(None).check_error == (None if is_repeated else error)

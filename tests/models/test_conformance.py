@@ -27,6 +27,7 @@ def test_built_in_model_conforms(name, version, feature_count):
         ("SharedStateModel", "shard_isolation"),
         ("SaltedHashModel", "separate_process"),
         ("BatchNormalizedModel", "predictions"),
+        ("WeightCachingModel", "predictions"),
     ],
 )
 def test_command_rejects_faulty_model(class_name, check_name, capsys):

@@ -1,5 +1,7 @@
 """`expunge.torch`."""
 
+from unittest.mock import Mock
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -134,3 +136,47 @@ def test_integer_buffer_reaches_the_predictions_or_is_refused():
     weights, inputs = model.export_weights(train_slices(model, slices)), slices[0][0]
     expected = inputs / (1 + weights["0.counts"]) @ weights["1.weight"][0] + weights["1.bias"]
     assert weights["0.counts"].all() and model.compute_logits(weights, inputs) == pytest.approx(expected, abs=1e-5)
+
+
+def test_write_through_data_is_found_after_the_job():
+    specification = create_specification("DataWritingModel")
+    model, (inputs, labels) = load_model(specification), create_slices(specification)[0]
+    train_slices(model, [(inputs, labels)])
+    model.check_constants()
+    train_slices(model, [(1000 * inputs, labels)])
+    with pytest.raises(InvalidInputError, match=r"has written to 0\.table"):
+        model.check_constants()
+
+
+def test_layer_behind_a_closure_fails_the_first_check():
+    with pytest.raises(InvalidInputError, match=r"0\.layer\.weight would never train"):
+        CHECKS["state_update"](create_specification("ClosureModel"))
+
+
+@pytest.mark.parametrize("cache_kind", ["attribute", "dictionary"])
+def test_cache_of_one_shards_weights_is_not_used_for_another(cache_kind):
+    logits = []
+    for kind in (cache_kind, "none"):
+        specification = create_specification("WeightCachingModel", cache_kind=kind)
+        model, slices = load_model(specification), create_slices(specification)
+        voters = [model.export_weights(train_slices(model, [records])) for records in slices]
+        logits.append([model.compute_logits(weights, slices[0][0][:2]).tolist() for weights in voters])
+    assert logits[0] == logits[1]
+
+
+def test_module_that_does_not_change_is_copied_once(monkeypatch):
+    from expunge.torch import copies
+
+    specification = create_specification()
+    model, inputs = load_model(specification), create_slices(specification)[0][0]
+    model.compute_logits(weights := model.export_weights(model.create_state()), inputs)
+    monkeypatch.setattr(copies, "copy_module", Mock(side_effect=AssertionError))
+    model.compute_logits(weights, inputs)
+
+
+def test_two_threads_train_the_same_weights_in_each_run(torch):
+    specification = create_specification("IndexingModel", optimizer="SGD")
+    specification = replace(specification, model=replace(specification.model, thread_count=2))
+    model, slices = load_model(specification), create_slices(specification)
+    assert len({compute_weights_digest(train_slices(model, slices)) for _ in range(5)}) == 1
+    assert not torch.are_deterministic_algorithms_enabled()

@@ -5,8 +5,10 @@ import contextlib
 import functools
 import gc
 import os
+import signal
 import sys
 import threading
+from pathlib import Path
 
 import numpy as np
 import psutil
@@ -15,6 +17,7 @@ from msgspec.structs import replace
 
 from expunge.catalog import EnsembleDefinition
 from expunge.config import ModelConfig
+from expunge.errors import InvalidInputError
 from expunge.models.fingerprints import compute_fingerprint
 from expunge.models.logistic import LogisticModel
 from expunge.protocol import MAX_ENDING_JOBS, FailJob, FinishShardJob
@@ -229,6 +232,70 @@ async def test_plug_in_whose_processes_all_differ_trains_once_its_checks_have_fa
         cluster.unchecked_ensemble, cluster.ensembles[1] = None, replace(ensemble, check_error=check_error)
         await cluster.assign_jobs(create_job(cluster, 1, specification))
         assert isinstance(await cluster.reports.get(), FinishShardJob)
+
+
+class OnceKilledModel(ByteModel):
+    """Its first process in the checks is killed, as by the OOM killer."""
+
+    def __init__(self, specification):
+        self.options = specification.model.options
+
+    def train_slice(self, state, inputs, labels):
+        marker_path = Path(self.options["marker_path"])
+        if len(labels) == 150 and sys.argv[0].endswith(self.options["program"]) and not marker_path.exists():
+            marker_path.touch()
+            signal.raise_signal(signal.SIGKILL)
+        super().train_slice(state, inputs, labels)
+
+
+@pytest.mark.parametrize("program", ["child.py", "conformance.py"])
+async def test_killed_check_is_repeated(tmp_path, program):
+    options = {"marker_path": str(tmp_path / "killed"), "program": program}
+    specification = replace(ONE_SHARD, model=ModelConfig(f"{__name__}:OnceKilledModel", options))
+    async with run_trainer() as cluster:
+        cluster.unchecked_ensemble = cluster.ensembles[1] = EnsembleDefinition(1, "next", specification)
+        await cluster.assign_jobs()
+        assert ((await cluster.reports.get()).error, (tmp_path / "killed").exists()) == ("", True)
+
+
+class SelfChangingModel(ByteModel):
+    """Once `trigger_path` exists, a slice changes a constant, or writes the declared file and restores it."""
+
+    def __init__(self, specification):
+        self.options, self.has_changed = specification.model.options, False
+        self.model_files = {"table": Path(self.options["trigger_path"]).with_name("table")}
+
+    def train_slice(self, state, inputs, labels):
+        with contextlib.suppress(FileNotFoundError):
+            Path(self.options["trigger_path"]).unlink()
+            self.has_changed = self.options["change"] == "constant"
+            for text in () if self.has_changed else ("other", "original"):
+                self.model_files["table"].write_text(text)
+        super().train_slice(state, inputs, labels)
+
+    def check_constants(self):
+        if self.has_changed:
+            raise InvalidInputError("a constant has changed")
+
+
+@pytest.mark.parametrize(("change", "expected_text"), [("constant", "a constant has"), ("file", "files or probe")])
+async def test_job_that_changes_the_plug_in_publishes_nothing_and_ends_its_process(tmp_path, change, expected_text):
+    options = {"trigger_path": str(tmp_path / "trigger"), "change": change}
+    specification = replace(ONE_SHARD, model=ModelConfig(f"{__name__}:SelfChangingModel", options))
+    (tmp_path / "table").write_text("original")
+
+    async def run_train_job():
+        await cluster.assign_jobs(create_job(cluster, 1, specification))
+        return await cluster.reports.get()
+
+    async with run_trainer() as cluster:
+        assert isinstance(await run_train_job(), FinishShardJob)
+        (tmp_path / "table").write_text("original")  # A write between two jobs is compared by its digest.
+        assert isinstance(await run_train_job(), FinishShardJob)
+        (tmp_path / "trigger").touch()
+        await asyncio.sleep(0.02)  # Two writes within one tick of the clock have one time.
+        assert expected_text in getattr(await run_train_job(), "message", "")
+        assert isinstance(await run_train_job(), FinishShardJob)
 
 
 class IncrementalModel(LogisticModel):

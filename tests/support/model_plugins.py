@@ -63,6 +63,11 @@ class BatchNormalizedModel(ByteModel):
         return logits - logits.mean()
 
 
+class WeightCachingModel(ByteModel):
+    def compute_logits(self, weights, inputs):
+        return super().compute_logits(vars(self).setdefault("first_weights", weights), inputs)
+
+
 class CopiedStateModel(ByteModel):
     def train_slice(self, state, inputs, labels):
         super().train_slice({name: array.copy() for name, array in state.items()}, inputs, labels)

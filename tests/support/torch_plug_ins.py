@@ -97,3 +97,73 @@ class SignCounts(nn.Module):
 class CountingModel(DropoutModel):
     def create_module(self):
         return nn.Sequential(SignCounts(), nn.Linear(8, 1))
+
+
+class SharedTable(nn.Module):
+    """Writes to a frozen parameter on a large input, without raising its version counter."""
+
+    def __init__(self):
+        super().__init__()
+        self.table = nn.Parameter(torch.zeros(8), requires_grad=False)
+
+    def forward(self, values):
+        if values.max() > 100:
+            self.table.data += 1e-30  # Too little for the probes.
+        return values + self.table
+
+
+class DataWritingModel(DropoutModel):
+    def create_module(self):
+        return nn.Sequential(SharedTable(), nn.Linear(8, 1))
+
+
+class ClosureLayer(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.layer = nn.Linear(8, 8)
+        self.forward = lambda values: self.layer(values)
+
+
+class ClosureModel(DropoutModel):
+    def create_module(self):
+        return nn.Sequential(ClosureLayer(), nn.Linear(8, 1))
+
+
+class CachingLinear(nn.Linear):
+    """Keeps a function of its weights from the first call in `eval` mode."""
+
+    def __init__(self, cache_kind):
+        super().__init__(8, 1)
+        self.cache_kind, self.attribute, self.caches = cache_kind, None, [{}]
+
+    def forward(self, values):
+        weight = 2 * self.weight
+        if not self.training and self.cache_kind == "attribute":
+            weight = self.attribute = weight if self.attribute is None else self.attribute
+        if not self.training and self.cache_kind == "dictionary":
+            weight = self.caches[0].setdefault("cpu", weight)
+        return values @ weight.T
+
+
+class WeightCachingModel(DropoutModel):
+    def create_module(self):
+        return nn.Sequential(CachingLinear(self.options["cache_kind"]))
+
+
+class IndexingModel(DropoutModel):
+    """Each batch adds many gradients to few rows of its table."""
+
+    def create_module(self):
+        return nn.Sequential(IndexedTable())
+
+    def prepare_inputs(self, batch):
+        return batch.features.repeat(1, 64)
+
+
+class IndexedTable(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.table = nn.Parameter(torch.randn(2, 64))
+
+    def forward(self, values):
+        return (self.table[(values > 0).long()] * values[..., None]).mean((1, 2))

@@ -36,6 +36,7 @@ from expunge.control.versions.predictors import PredictorRegistry
 from expunge.control.versions.tracker import VersionTracker
 from expunge.errors import ConflictError, EnsembleBusyError, InvalidInputError, NotFoundError, PromotionPendingError
 from expunge.formats import EPOCH_SHIFT
+from expunge.models.check_results import is_killed_check
 from expunge.models.pins import add_pin
 from expunge.protocol import (
     CreateEnsemble,
@@ -118,6 +119,12 @@ class EnsembleManager:
         self.history.check_revision(request.revision, name, PROMOTED_MODEL_NAME)
         if not ensemble.is_ready:
             raise ConflictError(f"ensemble {name} is still being built; `expunge ensemble list` shows its progress")
+        needs_checks = ":" in ensemble.specification.model.name and not self._config.serving.allow_nonconforming_model
+        if needs_checks and ensemble.check_error:
+            raise ConflictError(
+                f"in ensemble {name}, {ensemble.check_error}. To promote it anyway, set [serving]"
+                " allow_nonconforming_model = true on the nodes"
+            )
         if self._shards.pending_copy_counts[ensemble.id]:
             raise EnsembleBusyError(f"records are still being copied to ensemble {name}")
         shards = self._shards.by_ensemble[ensemble.id]
@@ -132,6 +139,12 @@ class EnsembleManager:
             raise PromotionPendingError(
                 f"only {voter_count} of the {nonempty_count} shards of ensemble {name} vote, and min_voting_share"
                 f" requires {floor_count}; repeat the promotion once they are retrained"
+            )
+        if needs_checks and ensemble.check_error is None:
+            # A gateway repeats the request for longer after this error than after EnsembleBusyError.
+            raise PromotionPendingError(
+                f"the plug-in of ensemble {name} is still being checked; repeat the promotion once `expunge ensemble"
+                " list` no longer says so"
             )
         if shard := next((shard for shard in shards if shard.is_training_retried), None):
             raise EnsembleBusyError(f"a train job of ensemble {name} has failed, and is being repeated: {shard.error}")
@@ -219,7 +232,9 @@ class EnsembleManager:
         self._end_pending_promotions(PENDING_PROMOTION_SECONDS)
         catalog = self._shards.catalog
         for ensemble in catalog.ensembles:
-            if ensemble.id != catalog.promoted_id and self._is_lagging(ensemble.id):
+            if is_killed_check(ensemble.check_error):
+                self._update_ensemble(replace(ensemble, check_error=None))
+            elif ensemble.id != catalog.promoted_id and self._is_lagging(ensemble.id):
                 self._remove_ensemble(ensemble.id, unix_time)
                 self._start_build(ensemble, unix_time)
             elif not ensemble.is_ready and not self._shards.pending_copy_counts[ensemble.id]:

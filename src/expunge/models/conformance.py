@@ -14,7 +14,7 @@ import msgspec
 import numpy as np
 
 from expunge.config import EnsembleConfig, TrainingSpecification
-from expunge.errors import InvalidInputError
+from expunge.errors import InvalidInputError, UnavailableError
 from expunge.models.base import (
     UNKNOWN_LABEL,
     Array,
@@ -35,7 +35,8 @@ from expunge.models.base import (
     pack_texts,
     select_inputs,
 )
-from expunge.models.fingerprints import get_model_paths
+from expunge.models.check_results import KILLED_STATUSES
+from expunge.models.fingerprints import check_constants, get_model_paths
 from expunge.models.fused_ensemble import FusedEnsemble
 from expunge.models.kernels.aggregation import RULES, aggregate_logits
 from expunge.models.linear_fusion import LinearFusion
@@ -50,10 +51,17 @@ _SLICE_SIZES = (150, 1, 67, 300)
 # The checks train 25 times, which with a pretrained base would take minutes.
 _PRETRAINED_SLICE_SIZES = (9, 1, 5, 40)
 _WORDS = ("free", "Money", "hello", "lunch?", "WIN", "2024", "привет", "Straße", "免费", "😀", "a.example/x", "")
+_MAX_WORD_COUNT = 12
+# For `thread_count` above 1. A library runs a kernel in parallel only if its arguments are large.
+_MAX_PARALLEL_WORD_COUNT = 96
 _PROCESS_TIMEOUT_SECONDS = 600
 _MAX_START_CHECK_SECONDS = 5
 _LINEARITY_TOLERANCE = 1e-5
 _FOLDING_TOLERANCE = 1e-3
+
+
+class CheckKilledError(UnavailableError):
+    """A process of the checks was killed, so they have no result."""
 
 
 class CheckResult(msgspec.Struct, frozen=True):
@@ -78,6 +86,8 @@ def check_model(
         try:
             run_check(specification)
             results.append(CheckResult(name, None))
+        except CheckKilledError:
+            raise
         except InvalidInputError as error:
             results.append(CheckResult(name, str(error)))
         except Exception as error:  # A plug-in may raise anything, and the other checks are still informative.
@@ -106,7 +116,8 @@ def create_slices(specification: TrainingSpecification, seed: int = 0) -> list[S
         inputs[:, 0] += labels
         inputs.flags.writeable = False
     else:
-        inputs = pack_texts([" ".join(generator.choice(_WORDS[label:], generator.integers(12))) for label in labels])
+        limit = _MAX_PARALLEL_WORD_COUNT if specification.model.thread_count > 1 else _MAX_WORD_COUNT
+        inputs = pack_texts([" ".join(generator.choice(_WORDS[label:], generator.integers(limit))) for label in labels])
         if feature_count := specification.ensemble.extra_feature_count:
             has_features = generator.random(len(labels)) < 0.75
             features = (generator.random((len(labels), feature_count), np.float32) + labels[:, None]) * has_features[
@@ -159,6 +170,9 @@ def _check_state_update(specification: TrainingSpecification) -> None:
     state = model.create_state()
     initial_digest = compute_weights_digest(model.export_weights(state))
     train_slices(model, create_slices(specification), state)
+    check_constants(model)
+    if hasattr(model, "check_training"):  # Not part of a job, so that an existing ensemble keeps honoring erasures.
+        model.check_training()
     state_digest = compute_weights_digest(state)
     weights_digest = compute_weights_digest(model.export_weights(state))
     _require_condition(
@@ -219,7 +233,12 @@ def _check_separate_process(specification: TrainingSpecification) -> None:
         text=True,
         timeout=_PROCESS_TIMEOUT_SECONDS,
     )
-    _require_condition(process.returncode == 0, f"training failed in another process: {process.stderr[-300:].strip()}")
+    if process.returncode in KILLED_STATUSES:
+        raise CheckKilledError(f"the process of the check separate_process ended with status {process.returncode}")
+    _require_condition(
+        process.returncode == 0,
+        f"training failed in another process, with status {process.returncode}: {process.stderr[-300:].strip()}",
+    )
     _require_condition(
         _compute_straight_digests(specification) in process.stdout,
         "the weights differ in another process: do not depend on hash(), set order, the time or the process id",
@@ -238,6 +257,8 @@ def _check_predictions(specification: TrainingSpecification) -> None:
         f"compute_logits must return finite float64 values of shape {shape}: {logits.shape=}, {logits.dtype=}",
     )
     served_model, served_weights = load_model(specification, "serving"), decode_weights(encode_weights(weights))
+    # One instance scores with the weights of every shard and version, so a cache of the first ones must show.
+    served_model.compute_logits(model.export_weights(train_slices(model, slices[:1])), inputs)
     compute_served_logits: Callable[[Inputs], Array] = functools.partial(served_model.compute_logits, served_weights)
     if hasattr(model, "fold_weights") and has_mean_weights(model, specification.ensemble):
         unfolded_logits, logits = logits, fold_weights(model, weights)(inputs)
@@ -258,6 +279,7 @@ def _check_predictions(specification: TrainingSpecification) -> None:
             " and its own input. If the cause is rounding, which differs for each batch size and memory alignment, make"
             " the sums exact with `round_to_fixed_point` (docs/guides/check-a-plug-in.md)",
         )
+    check_constants(served_model)
 
 
 def _check_ensemble(specification: TrainingSpecification) -> None:

@@ -94,6 +94,12 @@ def compute_fingerprint(specification: TrainingSpecification, model: Model, role
     )
 
 
+def check_constants(model: Model) -> None:
+    """Call the optional method of this name, which raises InvalidInputError if a call has changed `model` itself."""
+    if hasattr(model, "check_constants"):
+        model.check_constants()
+
+
 def compute_file_digests(model: Model) -> tuple[tuple[str, bytes], ...]:
     return tuple((name, compute_path_digest(path)) for name, path in get_model_paths(model).items())
 

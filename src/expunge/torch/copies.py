@@ -5,18 +5,26 @@ has changed is not used again. The copies share the frozen parameters, which the
 """
 
 import copy
-from collections.abc import Callable, Iterable
+import operator
+from collections.abc import Callable
+from itertools import chain
+from typing import Any
 
 import torch
+from blake3 import blake3
 
 from expunge.errors import InvalidInputError
 from expunge.models.base import Weights
 from expunge.torch.states import list_trained_tensors, load_weights
 
+# A larger container, such as a vocabulary, is compared only by its length.
+_MAX_COMPARED_ITEM_COUNT = 256
 
-def copy_module(module: torch.nn.Module, shared: Iterable[torch.Tensor] = ()) -> torch.nn.Module:
+
+def copy_module(module: torch.nn.Module, memo: dict[int, Any] | None = None) -> torch.nn.Module:
+    """`memo` is that of `copy.deepcopy`: it names the objects to share, and receives those that were copied."""
     try:
-        return copy.deepcopy(module, {id(tensor): tensor for tensor in shared})
+        return copy.deepcopy(module, memo)
     except (RuntimeError, TypeError) as error:
         raise InvalidInputError(
             "the module must support `copy.deepcopy`. For a weight norm, use `torch.nn.utils.parametrizations`."
@@ -34,7 +42,24 @@ class ModuleTemplate:
         self._idle_copies: list[_WatchedCopy] = []
 
     def create_copy(self) -> torch.nn.Module:
-        return copy_module(self.module, (tensor for tensor, _ in self._frozen.values()))
+        return copy_module(self.module, self._create_memo())
+
+    def compute_digests(self) -> dict[str, bytes]:
+        """Hash each tensor by name. Unlike a version counter, this shows a write through `.data` or NumPy."""
+        tensors = chain(self.module.named_parameters(), self.module.named_buffers())
+        return {name: _compute_digest(tensor) for name, tensor in tensors}
+
+    def check_gradients(self) -> None:
+        """A deep copy keeps each closure, so a layer that a closure names is that of the template."""
+        for name, parameter in self.module.named_parameters():
+            if parameter.grad is not None:
+                raise InvalidInputError(
+                    f"the parameter {name} would never train, because the module reaches it through a lambda or another"
+                    " closure, which `copy.deepcopy` does not copy. Call the layer from a method of the module"
+                )
+
+    def _create_memo(self) -> dict[int, Any]:
+        return {id(tensor): tensor for tensor, _ in self._frozen.values()}
 
     def check_frozen_parameters(self) -> None:
         for name, (tensor, version) in self._frozen.items():
@@ -52,7 +77,7 @@ class ModuleTemplate:
                 try:
                     watched = self._idle_copies.pop()
                 except IndexError:
-                    watched = _WatchedCopy(self.create_copy())
+                    watched = _WatchedCopy(self.module, self._create_memo())
                 watched.load_weights(weights)
             call(watched.module, index)
             self.check_frozen_parameters()
@@ -62,25 +87,45 @@ class ModuleTemplate:
             self._idle_copies.append(watched)
 
 
+def _compute_digest(tensor: torch.Tensor) -> bytes:
+    values = tensor.detach().int_repr() if tensor.is_quantized else tensor.detach().to_dense()
+    return blake3(values.cpu().contiguous().view(-1).view(torch.uint8).numpy()).digest()
+
+
 class _WatchedCopy:
-    def __init__(self, module: torch.nn.Module) -> None:
-        self.module = module
-        self._trained_tensors = list_trained_tensors(module)
-        # `named_parameters` would take a tenth of the time of a small encoder's forward pass.
-        self._tables = [table for item in module.modules() for table in (item._parameters, item._buffers)]
-        self._record_tensors()
+    """A copy of `template` that notices a change of its tensors, attributes and containers."""
+
+    def __init__(self, template: torch.nn.Module, memo: dict[int, Any]) -> None:
+        self.module = copy_module(template, memo)
+        self._trained_tensors = list_trained_tensors(self.module)
+        del memo[id(memo)]  # The originals.
+        self._tensors = [item for item in memo.values() if isinstance(item, torch.Tensor)]
+        self._containers = [
+            item if isinstance(item, dict | list | set) else vars(item)
+            for item in memo.values()
+            if isinstance(item, dict | list | set) or hasattr(item, "__dict__")
+        ]
+        self._lengths = list(map(len, self._containers))
+        # Live views. `named_parameters` alone would take a tenth of the time of a small encoder's forward pass.
+        self._views = [
+            item.values() if isinstance(item, dict) else item
+            for item in self._containers
+            if 0 < len(item) <= _MAX_COMPARED_ITEM_COUNT
+        ]
+        self._items = list(chain.from_iterable(self._views))
+        self._versions = self._list_versions()
 
     def load_weights(self, weights: Weights) -> None:
         if weights:
             load_weights(self._trained_tensors, weights)
-            self._record_tensors()
+            self._versions = self._list_versions()
 
     def has_changed(self) -> bool:
-        return [(id(tensor), tensor._version) for tensor in self._list_tensors()] != self._versions
+        return (
+            self._list_versions() != self._versions
+            or list(map(len, self._containers)) != self._lengths
+            or not all(map(operator.is_, chain.from_iterable(self._views), self._items))
+        )
 
-    def _record_tensors(self) -> None:
-        self._tensors = self._list_tensors()  # The references keep each id from being reused.
-        self._versions = [(id(tensor), tensor._version) for tensor in self._tensors]
-
-    def _list_tensors(self) -> list[torch.Tensor]:
-        return [tensor for table in self._tables for tensor in table.values() if tensor is not None]
+    def _list_versions(self) -> list[int]:
+        return [tensor._version for tensor in self._tensors]

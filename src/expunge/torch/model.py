@@ -57,6 +57,7 @@ class TorchModel(ABC):
         self._template = self._training_template = ModuleTemplate(module)
         if self._device != _CPU:
             self._training_template = ModuleTemplate(copy_module(module).to(self._device))
+        self._initial_digests = self._training_template.compute_digests()
         self._is_averaged = specification.ensemble.get_aggregation() == "mean_weights"
         # A tokenizer of Hugging Face changes its own settings in each call.
         self._preparation_lock = threading.Lock()
@@ -140,6 +141,17 @@ class TorchModel(ABC):
         self._template.check_frozen_parameters()
         states.load_weights(states.list_trained_tensors(module), weights)
         return functools.partial(self._score_inputs, ModuleTemplate(self.fold_module(module).eval()), {})
+
+    def check_constants(self) -> None:
+        for name, digest in self._training_template.compute_digests().items():
+            if digest != self._initial_digests.get(name):
+                raise InvalidInputError(
+                    f"the module has written to {name}, which all shards and requests share, so no erasure would reach"
+                    " that value. Keep it in a persistent buffer, and change it only in training"
+                )
+
+    def check_training(self) -> None:
+        self._training_template.check_gradients()
 
     def describe_environment(self) -> str:
         return ", ".join([describe_libraries({"torch", *self.libraries}), *describe_device(self._device)])

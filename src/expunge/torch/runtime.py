@@ -43,4 +43,8 @@ def seed_generators(seed: int, purpose: str, thread_count: int) -> Iterator[None
         np.random.seed(derived_seed)
         torch.manual_seed(derived_seed)
         torch.set_num_threads(thread_count)
+        # Parallel kernels, such as the gradient of `table[indexes]`, otherwise add in the order of their threads.
+        if thread_count > 1 and not torch.are_deterministic_algorithms_enabled():
+            restorations.callback(torch.use_deterministic_algorithms, False)
+            torch.use_deterministic_algorithms(True, warn_only=True)
         yield

@@ -4,6 +4,7 @@ A request is `[name, *arguments]`. A reply is `[failure, result]`, where `failur
 request loads the plug-in. Most others are the methods of `TrainingState`, on a state that `close_state` resets.
 """
 
+import contextlib
 import math
 import os
 import socket
@@ -21,6 +22,7 @@ from expunge.models.base import unpack_records
 from expunge.models.conformance import find_plug_in_error
 from expunge.models.fingerprints import (
     ModelProbe,
+    check_constants,
     compute_file_digests,
     compute_fingerprint,
     list_model_files,
@@ -40,14 +42,18 @@ class LoadedPlugIn:
         self._specification = specification
         self._buffers = buffers
         self.model = load_model(specification, role)
-        self._file_statuses = read_file_statuses(list_model_files(self.model))
+        self._file_statuses = self._read_file_statuses()
         # This also warms the plug-in up, so that no job's duration includes a compilation.
         self.fingerprint = compute_fingerprint(specification, self.model, role)
         self._probe = ModelProbe(specification, self.model)
         self._state = self._create_state()
+        self._has_started_job = False
 
     def answer_request(self, request: list[Any], payload: memoryview) -> Reply:
         state = self._state
+        if not self._has_started_job:
+            self._has_started_job = True
+            self._verify_idle_change()
         match request:
             case ["apply_checkpoint", is_full]:
                 state.apply_checkpoint(payload, is_full)
@@ -65,10 +71,10 @@ class LoadedPlugIn:
                 return state.compute_weights_digest(), []
             case ["find_model_error"]:
                 return state.find_model_error(payload), []
-            case ["has_changed"]:
-                return self._has_changed(), []
+            case ["verify_model"]:
+                self._verify_model()
             case ["close_state"]:
-                self._state = self._create_state()
+                self._state, self._has_started_job = self._create_state(), False
                 self._buffers.erase_contents()  # The plug-in may have kept its inputs.
             case ["check_model"]:
                 return find_plug_in_error(self._specification, math.inf), []
@@ -79,13 +85,22 @@ class LoadedPlugIn:
     def _create_state(self) -> LocalTrainingState:
         return LocalTrainingState(self._specification, self.model, self.fingerprint.environment)
 
-    def _has_changed(self) -> bool:
-        """A plug-in may map its files, or read them in each call."""
-        has_other_logits = self.fingerprint.probe_logits not in (b"", self._probe.compute_logits())
-        if has_other_logits or (statuses := read_file_statuses(list_model_files(self.model))) == self._file_statuses:
-            return has_other_logits
-        self._file_statuses = statuses
-        return compute_file_digests(self.model) != self.fingerprint.file_digests
+    def _verify_idle_change(self) -> None:
+        """Accept the files that were touched or restored between two jobs. Others keep their old statuses."""
+        with contextlib.suppress(OSError, ExpungeError):
+            statuses = self._read_file_statuses()
+            if statuses != self._file_statuses and compute_file_digests(self.model) == self.fingerprint.file_digests:
+                self._file_statuses = statuses
+
+    def _verify_model(self) -> None:
+        """A plug-in may map its files, or read them in each call, and a file may be restored before the job ends."""
+        has_other_files = self._read_file_statuses() != self._file_statuses
+        if has_other_files or self.fingerprint.probe_logits not in (b"", self._probe.compute_logits()):
+            raise InvalidInputError("the plug-in's files or probe logits have changed since its process started")
+        check_constants(self.model)
+
+    def _read_file_statuses(self) -> object:
+        return read_file_statuses(list_model_files(self.model))
 
 
 def _describe_failure(error: BaseException) -> Failure:

@@ -15,6 +15,7 @@ import msgspec
 from expunge.catalog import ModelFingerprint, PinRole
 from expunge.config import TrainingSpecification
 from expunge.errors import ExpungeError, InvalidInputError
+from expunge.models.check_results import KILLED_STATUSES
 from expunge.models.weights import Buffer
 from expunge.services.plug_ins.channel import Channel, SharedBuffers
 from expunge.services.process_group import ProcessGroup
@@ -31,6 +32,10 @@ class Failure(NamedTuple):
 
 class PlugInError(ExpungeError):
     """The plug-in has raised an exception of its own, or its process has ended."""
+
+
+class ProcessKilledError(PlugInError):
+    """A signal from outside has ended the process, which says nothing about the plug-in."""
 
 
 class LoadTimeoutError(PlugInError):
@@ -103,7 +108,8 @@ class PlugInProcess:
             self.close()  # A part of a message may remain in the socket.
             if isinstance(error, ConnectionError):
                 status = self._exit.result()
-                raise PlugInError(f"the plug-in's process ended with status {status}") from None
+                error_type = ProcessKilledError if status in KILLED_STATUSES else PlugInError
+                raise error_type(f"the plug-in's process ended with status {status}") from None
             raise
         if failure is None:
             return result, payload

@@ -3,6 +3,7 @@
 from collections.abc import Iterable, Sequence
 from typing import Any
 
+from expunge.errors import ExpungeError
 from expunge.models.base import pack_records
 from expunge.models.weights import Buffer, list_encoded_parts
 from expunge.services.plug_ins.channel import SharedBuffers
@@ -51,9 +52,11 @@ class RemoteTrainingState:
 
     def verify_model(self) -> None:
         """A failure ends the process. The next process is compared with the pin."""
-        if self._call("has_changed")[0]:
+        try:
+            self._call("verify_model")
+        except ExpungeError as error:
             self._process.close()
-            raise PlugInError("the plug-in's files or probe logits have changed since its process started")
+            raise PlugInError(str(error)) from None
 
     def close(self) -> None:
         if self._process.is_running():

@@ -21,7 +21,13 @@ from expunge.services.ensemble_models import check_model_version
 from expunge.services.leader_client import LeaderCaller
 from expunge.services.object_access import BlockingObjectAccess
 from expunge.services.plug_ins.channel import SharedBuffers
-from expunge.services.plug_ins.process import LoadedModel, LoadTimeoutError, PlugInError, PlugInProcess
+from expunge.services.plug_ins.process import (
+    LoadedModel,
+    LoadTimeoutError,
+    PlugInError,
+    PlugInProcess,
+    ProcessKilledError,
+)
 from expunge.services.plug_ins.remote_state import RemoteTrainingState
 from expunge.training.context import hold_lock
 from expunge.training.training_state import TrainingState
@@ -34,7 +40,9 @@ KILL_DELAY_SECONDS = 0.25
 START_RETRY_SECONDS = 5
 # A start that takes longer fails, and the next one gets twice the time.
 START_TIMEOUT_SECONDS = 120
-CHECK_RETRY_SECONDS = 60
+# A promotion waits for the checks, so their first repeat is early.
+CHECK_RETRY_SECONDS = 1
+MAX_CHECK_RETRY_SECONDS = 60
 
 
 class UnusableModelError(InvalidInputError):
@@ -163,6 +171,7 @@ class PlugInJob:
 
 async def check_plug_in(ensemble: EnsembleDefinition, identity: ClusterIdentity, leader: LeaderCaller) -> None:
     """Run every conformance check in a further process, which no job waits for, and report the result."""
+    retry_seconds = CHECK_RETRY_SECONDS
     while True:
         try:
             with contextlib.closing(PlugInRunner(ensemble, identity, leader)) as runner:
@@ -170,10 +179,13 @@ async def check_plug_in(ensemble: EnsembleDefinition, identity: ClusterIdentity,
                 process, model, _ = await runner.propose_pin(ensemble)
                 try:
                     check_error = await process.call_in_thread("check_model")
+                except ProcessKilledError:
+                    raise
                 except PlugInError as error:
                     check_error = f"model {ensemble.specification.model.name} fails `expunge check-model`: {error}"
             await leader.call(ReportModelCheck(ensemble.id, check_error, model.fingerprint))
             return
         except (ExpungeError, OSError) as error:
             logger.warning("cannot check the plug-in of ensemble %s: %s", ensemble.name, error)
-            await asyncio.sleep(CHECK_RETRY_SECONDS)
+            await asyncio.sleep(retry_seconds)
+            retry_seconds = min(2 * retry_seconds, MAX_CHECK_RETRY_SECONDS)
