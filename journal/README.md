@@ -256,6 +256,7 @@ No program can decide these cases. Each entry has the argument.
 
 ## Fixed bugs
 
+- [A lease above the deadline lets a cut-off predictor serve an erased user past it](bugs/config-lease-outlasts-deadline.md)
 - [A PyTorch module on two threads failed every audit](bugs/models-torch-threads-fail-audits.md)
 - [A declared file that was changed and restored within a job changed its weights](bugs/models-restored-file-changes-weights.md)
 - [An ensemble whose plug-in had failed its checks could be promoted](bugs/models-nonconforming-ensemble-is-promoted.md)

@@ -45,6 +45,15 @@ def get_archive_directory(cluster):
     return cluster.data_directory / TEMPORARY_ARCHIVE_NAME
 
 
+@contextlib.contextmanager
+def unmount_archive(cluster):
+    """Erasures stay `queued` within the context."""
+    directory = get_archive_directory(cluster)
+    unmounted_directory = directory.rename(directory.with_suffix(".unmounted"))
+    yield
+    unmounted_directory.rename(directory)
+
+
 def delete_archive(cluster):
     shutil.rmtree(get_archive_directory(cluster))
     get_archive_directory(cluster).mkdir()

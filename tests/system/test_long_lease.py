@@ -6,8 +6,9 @@ import time
 
 import pytest
 
+from expunge.cluster.deployment import resolve_local_deployment
 from expunge.config import Config, ServingConfig
-from expunge.control.scheduler import check_long_lease
+from expunge.control.scheduler import check_leases
 from expunge.errors import InvalidInputError
 from tests.support.disks import replace_directory
 from tests.support.system import create_config, create_records, send_request
@@ -80,8 +81,16 @@ def test_acknowledgment_after_a_rollback_waits_for_a_lease_that_the_snapshot_doe
     assert time.monotonic() - stop_time > 12
 
 
+@pytest.mark.parametrize(("lease_seconds", "deadline_seconds"), [(45, 30), (21.5, 30), (5, 6)])
+def test_cluster_refuses_a_lease_that_could_outlast_the_deadline(tmp_path, lease_seconds, deadline_seconds):
+    path = tmp_path / "expunge.toml"
+    path.write_text(f"serving.lease_seconds = {lease_seconds}\nerasure.deadline_seconds = {deadline_seconds}\n")
+    with pytest.raises(InvalidInputError, match=rf"lease_seconds \({lease_seconds}\) must be at most"):
+        resolve_local_deployment(tmp_path / "data", path)
+
+
 @pytest.mark.parametrize("seconds", [5, 801])
 def test_long_lease_must_exceed_the_short_one_and_fit_in_the_deadline(seconds):
-    check_long_lease(Config(serving=ServingConfig(long_lease_seconds=800)))
+    check_leases(Config(serving=ServingConfig(long_lease_seconds=800)))
     with pytest.raises(InvalidInputError, match="at most 800 with"):
-        check_long_lease(Config(serving=ServingConfig(long_lease_seconds=seconds)))
+        check_leases(Config(serving=ServingConfig(long_lease_seconds=seconds)))

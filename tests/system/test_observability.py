@@ -11,6 +11,7 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from tests.support.commands import get_json_output
 from tests.support.in_memory_shard import create_record
+from tests.support.restores import unmount_archive
 from tests.support.system import create_config, create_records, get_shard_index, read_reply, send_request, start_request
 from tests.support.waiting import WAIT_SECONDS, wait_until
 
@@ -132,9 +133,12 @@ def test_failed_audits_and_jobs_are_logged_without_the_text_that_the_model_quote
 
 
 def test_late_acknowledgment_is_logged_and_counted(start_cluster):
-    cluster = start_cluster(create_config(extra="[erasure]\ndeadline_seconds = 0.000001"))
+    cluster = start_cluster(create_config(extra="[erasure]\ndeadline_seconds = 7"))
     with cluster.create_client() as client:
-        client.erase(["u0"], wait="purged")
+        with unmount_archive(cluster):
+            erasure = client.erase(["u0"], wait="queued")
+            wait_until(lambda: client.get_status().oldest_queued_seconds > 7)
+        erasure.wait_until("purged", WAIT_SECONDS)
         assert "deadline_missed" in [problem.code for problem in client.get_status().problems]
     wait_until(lambda: read_metrics(cluster).get("expunge_erasure_deadline_misses_total") == 1)
     assert [entry["count"] for entry in read_log_entries(cluster, "missed the deadline")] == [1]

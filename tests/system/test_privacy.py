@@ -4,7 +4,6 @@ import csv
 import json
 import os
 import shutil
-import signal
 from collections import Counter
 from datetime import UTC, datetime
 from pathlib import Path
@@ -20,6 +19,7 @@ from expunge.privacy.receipt_page import verify_receipt
 from tests.support.commands import get_json_output, run_expunge
 from tests.support.disks import declare_disks_destroyed
 from tests.support.in_memory_shard import create_record
+from tests.support.restores import unmount_archive
 from tests.support.system import (
     SHARD_COUNT,
     create_config,
@@ -264,19 +264,17 @@ def test_routes_need_the_erase_scope_and_valid_input(cluster, method, path, body
 
 
 def test_receipts_and_reports_show_an_overdue_erasure_and_survive_a_restart(start_cluster):
-    extra = "[erasure]\ndeadline_seconds = 0.5\n[serving]\nlease_seconds = 10\n"
+    extra = "[erasure]\ndeadline_seconds = 7\n"
     cluster = start_cluster(create_config(extra=extra))
     load_records(cluster)
     with cluster.create_client() as client:
         key = client.get_receipt_key()
-        # A frozen predictor delays the acknowledgment until its lease has run out.
-        cluster.signal_processes(signal.SIGSTOP, node="node-2", role="predictor")
-        erasure = client.erase(["u0"], wait="queued")
-        (miss,) = wait_until(lambda: client.get_erasure_report().deadline_misses)
-        (part,) = client.get_receipt(user_id="u0").receipt.erasures
+        with unmount_archive(cluster):
+            erasure = client.erase(["u0"], wait="queued")
+            (miss,) = wait_until(lambda: client.get_erasure_report().deadline_misses)
+            (part,) = client.get_receipt(user_id="u0").receipt.erasures
         assert (miss.id, miss.acknowledged_at) == (erasure.id, None)
         assert (part.state, part.first_clean_version) == ("queued", None)
-        cluster.signal_processes(signal.SIGCONT, node="node-2", role="predictor")
         erasure.wait_until("purged", WAIT_SECONDS)
         expected = client.get_receipt(user_id="u0").receipt.erasures
     # A later, longer deadline does not apply to the erasure.

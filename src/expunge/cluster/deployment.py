@@ -41,7 +41,7 @@ from expunge.config import (
     load_config,
 )
 from expunge.control.quorum.changes import compute_majority_size
-from expunge.control.scheduler import check_long_lease
+from expunge.control.scheduler import check_leases
 from expunge.errors import InvalidInputError
 from expunge.format_versions import CLUSTER_FILE_FORMAT, QUORUM_FILE_FORMAT
 from expunge.formats import ClusterIdentity
@@ -528,7 +528,7 @@ def _complete_deployment(deployment: Deployment, config_path: Path | None, store
 
 def _check_deployment(deployment: Deployment, stored: StoredCluster | None) -> Deployment:
     check_cluster_config(deployment.config.cluster)
-    check_long_lease(deployment.config)
+    check_leases(deployment.config)
     if stored is None:
         check_json_values(deployment.config.model.options, "model.options")
         return deployment

@@ -116,10 +116,15 @@ def get_margin_seconds(deadline_seconds: float) -> float:
     return min(MAX_DEADLINE_MARGIN_SECONDS, deadline_seconds / 4)
 
 
-def check_long_lease(config: Config) -> None:
+def check_leases(config: Config) -> None:
     """A lease that was granted just before an erasure arrived must end before its deadline (P6)."""
     serving, deadline_seconds = config.serving, config.erasure.deadline_seconds
     max_seconds = (deadline_seconds - get_margin_seconds(deadline_seconds)) / (1 + MAX_CLOCK_DRIFT)
+    if serving.lease_seconds > max_seconds:
+        raise InvalidInputError(
+            f"[serving] lease_seconds ({serving.lease_seconds:g}) must be at most {max_seconds:g} with [erasure]"
+            f" deadline_seconds = {deadline_seconds:g}, or a cut-off predictor could miss the deadline"
+        )
     if serving.long_lease_seconds and not serving.lease_seconds < serving.long_lease_seconds <= max_seconds:
         raise InvalidInputError(
             f"[serving] long_lease_seconds must be above lease_seconds ({serving.lease_seconds:g}), and at most"
