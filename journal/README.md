@@ -256,6 +256,13 @@ No program can decide these cases. Each entry has the argument.
 
 ## Fixed bugs
 
+- [A volume that returns beside its successor neither sweeps nor blocks purges](bugs/returned-duplicate-does-not-block-purges.md)
+- [With seeds, a restore forgets a node that is off](bugs/restore-with-seeds-forgets-absent-node.md)
+- [Overlapping drains exit 0 with two nodes, and leave a drained member](bugs/overlapping-drains-leave-two-copies.md)
+- [`drain` exits 0 while no remaining node has the pretrained base](bugs/drain-leaves-no-copy-of-base.md)
+- [`drain` declares a node's previous volume destroyed](bugs/drain-forgets-previous-volume.md)
+- [`drain` deletes unread records](bugs/drain-deletes-unread-records.md)
+- [A disk that was copied to a new host keeps purged text](bugs/copied-disk-keeps-purged-text.md)
 - [A lease above the deadline lets a cut-off predictor serve an erased user past it](bugs/config-lease-outlasts-deadline.md)
 - [A PyTorch module on two threads failed every audit](bugs/models-torch-threads-fail-audits.md)
 - [A declared file that was changed and restored within a job changed its weights](bugs/models-restored-file-changes-weights.md)

@@ -4,6 +4,9 @@ import json
 import shutil
 from collections import Counter
 
+import pytest
+
+from expunge.errors import ConflictError
 from tests.support.commands import run_expunge
 from tests.support.machines import MachineCluster
 from tests.support.system import create_records
@@ -29,6 +32,8 @@ def test_drained_leader_can_be_deleted_at_once(tmp_path):
         name = client.get_status().leader_node
         wait_until(lambda: probe_stop_permission(cluster, name).status == 200)
         assert list_objects(cluster, name)
+        with pytest.raises(ConflictError, match="has a seat"):
+            client.remove_node(name, is_drain=True)
         arguments = ("--data-directory", cluster.get_data_directory("d"), "--json")
         with run_checked_traffic(cluster, RECORDS):
             result = run_expunge("drain", name, *arguments)

@@ -18,14 +18,14 @@ def check_wait_seconds(wait_seconds: float) -> None:
         raise InvalidInputError(f"--wait-seconds must be at least 0, not {wait_seconds}")
 
 
-def wait_for_copies(client: Client, name: str, deadline: float, *, counts_down_nodes: bool) -> None:
+def wait_for_copies(client: Client, name: str, deadline: float, *, counts_down_nodes: bool) -> ClusterStatus:
     """With `counts_down_nodes`, also wait until the running nodes have the copies of those that are down."""
     print(f"Waiting until the members have the copies of {name}.", file=sys.stderr)
     last_line, last_line_time = "", time.monotonic()
     while True:
         status, problems = fetch_problems(client)
-        if not (problems := select_copying_problems(status, problems, counts_down_nodes)):
-            return
+        if not (problems := select_copying_problems(status, problems, counts_down_nodes)) and status:
+            return status
         if time.monotonic() >= deadline:
             raise UnavailableError(
                 f"the removal of {name} continues, and its copies are not all made within --wait-seconds. Delete no"

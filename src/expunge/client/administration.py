@@ -234,10 +234,11 @@ class AdministrationClient:
         reply = await self._gateways.call(HttpRequest("POST", "/v1/upgrade/finalization"))
         return decode_reply(reply, ClusterVersion).cluster_version
 
-    async def remove_node(self, name: str) -> None:
-        """Declare the disk of the node `name` destroyed."""
+    async def remove_node(self, name: str, *, is_drain: bool = False) -> None:
+        """Declare the disks of the node `name` destroyed. `is_drain` is the last step of `expunge drain`."""
         nodes = (await self._fetch_cluster_status()).nodes
-        query = urlencode({"disk_id": next((node.disk_id for node in nodes if node.name == name), "")})
+        disk_id = next((node.disk_id for node in nodes if node.name == name), "")
+        query = urlencode({"disk_id": disk_id} | ({"drain": "true"} if is_drain else {}))
         await self._gateways.call_long_running(HttpRequest("DELETE", f"/v1/nodes/{quote(name, safe='')}?{query}"))
 
     async def add_quorum_member(self, name: str, timeout_seconds: float = 120) -> QuorumStatus:

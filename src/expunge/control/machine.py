@@ -24,6 +24,7 @@ from expunge.control.erasure.purge import PurgeTracker
 from expunge.control.erasure.shard_references import ShardReferenceList, create_references
 from expunge.control.ingest import IngestTracker, OpenIngestAttempt
 from expunge.control.loading import LoadedState, load_state
+from expunge.control.nodes.drain import check_drain
 from expunge.control.nodes.membership import Membership
 from expunge.control.nodes.replaced_volumes import ReplacedVolumeTracker
 from expunge.control.nodes.trainers import TrainerPool
@@ -207,8 +208,8 @@ class ControlMachine:
             case protocol.PollJobs():
                 self._handle_trainer_poll(request)
             case protocol.PollSweep():
+                self.replaced_volumes.record_poll(request, self.unix_time)  # `membership` may refuse a returned volume.
                 member = self.membership.record_poll(request, self.now)
-                self.replaced_volumes.record_poll(request, self.unix_time)
                 self.purge.record_sweep(member, request)
                 self.unread_disks.record_poll(request, member.swept_round)
                 self._record_lost_models(request.lost_keys)
@@ -276,6 +277,10 @@ class ControlMachine:
                 self.retention.confirm_setting(request.max_age_days, self.unix_time)
             case protocol.AcceptRecovery():
                 return msgspec.json.encode(self.recovery.accept_report())
+            case protocol.RemoveNode(is_drain=True):
+                check_drain(self.membership, request.name, self.config.cluster.s3 is not None, self.now)
+                self.membership.remove_member(request.name, self.now, request.disk_id)
+                self.purge.require_next_round()
             case protocol.RemoveNode():
                 self.membership.remove_node(request.name, self.now, request.disk_id)
                 self.purge.require_next_round()
@@ -552,4 +557,5 @@ class ControlMachine:
             self.membership.list_placed_nodes(),
             self.unread_data,
             catalog=self.shards.catalog,
+            draining_nodes=tuple(item.record.node for item in self.membership.draining_stores.values()),
         )

@@ -1,5 +1,7 @@
 """A purge waits for every disk that is known to be able to hold records."""
 
+import shutil
+
 import pytest
 from msgspec.structs import replace
 
@@ -12,10 +14,11 @@ from expunge.control.nodes.membership import (
 from expunge.control.state.write_batch import WriteBatch
 from expunge.control.status.summary import create_status
 from expunge.errors import ForbiddenError, UnavailableError
+from expunge.services.store.node_directory import load_disk_id, read_copy_id
 from tests.support.control import NODES, ControlDriver
 
 NODE = NODES[2]
-FIRST_POLL = protocol.PollSweep(NODE, "first-disk", directory="/first", may_hold_objects=True)
+FIRST_POLL = protocol.PollSweep(NODE, "first-disk", directory="/first", may_hold_objects=True, copy_id="original")
 MOVED_POLL = replace(FIRST_POLL, disk_id="second-disk", directory="/second")
 
 
@@ -47,6 +50,8 @@ def sweep_all_nodes(driver, poll):
         ({"directory": "/moved", "absent_directories": ("/first",)}, "purged"),
         ({"directory": "/second", "disk_id": "second-disk", "absent_directories": ("/first",)}, "retrained"),
         ({"node": replace(NODE, host="new-address")}, "purged"),
+        ({"node": replace(NODE, host="new-machine"), "copy_id": "copy"}, "retrained"),
+        ({"copy_id": "snapshot"}, "purged"),
         ({"directory": ""}, "purged"),
         ({"directory": "/copy"}, "retrained"),
         ({"directory": "/second", "disk_id": "second-disk"}, "retrained"),
@@ -74,6 +79,7 @@ def test_previous_directory_is_reported_until_it_is_resolved(driver, resolution)
     assert answer_poll(driver.machine, MOVED_POLL, True, driver.now).previous_directories == ("/first",)
     polls = {"returned": FIRST_POLL, "deleted": replace(MOVED_POLL, deleted_directories=("/first",))}
     if resolution == "returned":
+        driver.advance_time(DRAINING_TIMEOUT_SECONDS + 1)
         driver.run_iteration(FIRST_POLL, replace(FIRST_POLL, deleted_directories=("/second",)))
     elif resolution == "declared_destroyed":
         driver.run_iteration(protocol.RemoveNode(directory_id), protocol.RemoveNode(directory_id))
@@ -84,6 +90,7 @@ def test_previous_directory_is_reported_until_it_is_resolved(driver, resolution)
 
 def test_purge_waits_for_the_disk_that_substituted_for_a_returned_one(driver):
     driver.run_iteration(replace(FIRST_POLL, disk_id="mount-point"))
+    driver.advance_time(DRAINING_TIMEOUT_SECONDS + 1)
     erasure_id = erase_and_rewrite(driver)
     sweep_all_nodes(driver, poll := replace(FIRST_POLL, absent_directories=("/first",)))
     assert driver.get_state(erasure_id) == "retrained"
@@ -188,3 +195,22 @@ def test_object_is_not_lost_while_a_draining_store_may_have_it(driver):
     assert list_problem_codes() >= {"node_draining", "copies_missing"} and "objects_lost" not in list_problem_codes()
     driver.advance_time(DRAINING_TIMEOUT_SECONDS + 1)
     assert "objects_lost" in list_problem_codes()
+
+
+def test_listed_disk_of_a_discovered_node_is_awaited_after_a_restore_without_that_node():
+    old_driver = ControlDriver(node_count=4)
+    polls = [protocol.PollSweep(node, node.name) for node in old_driver.config.cluster.nodes]
+    old_driver.run_iteration(*polls)
+    driver = ControlDriver()
+    driver.config = old_driver.config  # Discovery by seeds fills `nodes` from the disk list.
+    driver.replace_leader()
+    driver.run_iteration(replace(polls[0], disk_list=old_driver.machine.membership.encode_disk_list()))
+    assert "node-3" in [disk.record.disk_id for disk in driver.machine.membership.list_required_sweepers()]
+
+
+def test_copy_id_changes_with_a_copy_and_not_with_a_move(tmp_path):
+    disk_id, copy_id = load_disk_id(tmp_path / "original"), read_copy_id(tmp_path / "original")
+    moved_directory = (tmp_path / "original").rename(tmp_path / "moved")
+    copied_directory = shutil.copytree(moved_directory, tmp_path / "original")
+    assert load_disk_id(moved_directory) == load_disk_id(copied_directory) == disk_id
+    assert read_copy_id(moved_directory) == copy_id != read_copy_id(copied_directory)

@@ -4,7 +4,9 @@ import pytest
 from msgspec.structs import replace
 
 from expunge.config import NodeConfig
+from expunge.control.nodes.membership import DRAINING_TIMEOUT_SECONDS
 from expunge.control.status.summary import RETURNED_VOLUME_NOTICE_SECONDS, create_status
+from expunge.errors import UnavailableError
 from expunge.protocol import PollSweep
 from tests.support.control import NODES, ControlDriver
 
@@ -48,6 +50,7 @@ def test_purge_passes_a_replaced_volume_only_with_the_policy_and_its_return_is_r
     send_polls(driver, [*POLLS[:2], NEW_DISK_POLL], 3)
     assert driver.get_state(erasure_id) == ("purged" if has_policy else "retrained")
     assert "volume_returned" not in list_problem_codes(driver)
+    driver.advance_time(DRAINING_TIMEOUT_SECONDS + 1)
     driver.run_iteration(POLLS[2])
     driver.replace_leader()
     assert is_old_disk_awaited(driver)
@@ -78,3 +81,23 @@ def test_volume_stays_until_its_node_is_replaced_and_repaired(polls):
     send_polls(driver, POLLS[:2] + polls)
     assert is_old_disk_awaited(driver)
     assert not any(key.startswith("presumed-destroyed/") for key in driver.stored)
+
+
+@pytest.mark.parametrize("successor_host", [NODES[2].host, "new-host"])
+def test_volume_that_returns_beside_its_successor_blocks_purges_while_it_runs(successor_host):
+    driver = create_driver()
+    send_polls(driver, POLLS[:2])
+    polls = [*POLLS[:2], replace(NEW_DISK_POLL, node=replace(NODES[2], host=successor_host))]
+    send_polls(driver, polls)
+    assert not is_old_disk_awaited(driver)
+    for index in range(20):
+        if index == 10:
+            driver.replace_leader()
+        with pytest.raises(UnavailableError):
+            driver.run_iteration(replace(POLLS[2], last_attempt_id=1))
+        send_polls(driver, polls, 1)
+        assert is_old_disk_awaited(driver)
+        assert driver.machine.membership.members["node-2"].record.disk_id == "new-disk"
+    assert {"duplicate_node", "unswept_directory", "volume_returned"} <= set(list_problem_codes(driver))
+    send_polls(driver, polls)
+    assert not is_old_disk_awaited(driver) and "volume_returned" in list_problem_codes(driver)

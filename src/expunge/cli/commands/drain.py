@@ -16,7 +16,12 @@ from expunge.errors import InvalidInputError
 
 
 def run_drain(
-    name: str, /, *, wait_seconds: float = 3600, connection: ConnectionOptions = DEFAULT_CONNECTION, json: bool = False
+    name: str,
+    /,
+    *,
+    wait_seconds: float = 3600,
+    connection: ConnectionOptions = DEFAULT_CONNECTION,
+    json: bool = False,
 ) -> None:
     """Move a running node's quorum seat and copies to the other nodes, and wait until its disk can be deleted.
 
@@ -39,9 +44,12 @@ def run_drain(
         successor_name = select_successor_name(status, name)
         if status.quorum and (name in status.quorum.members or status.quorum.change == f"remove {name}"):
             _move_seat(client, name, successor_name, deadline)
-        client.remove_node(name)
-        wait_for_copies(client, name, deadline, counts_down_nodes=True)
+        client.remove_node(name, is_drain=True)
+        status = wait_for_copies(client, name, deadline, counts_down_nodes=True)
     text = f"Drained {name}. Stop it, and delete its disk."
+    for problem in status.problems:
+        if problem.code == "unswept_directory" and f"remove-node {name}@" in problem.message:
+            text += f"\n{problem.message}"
     print_result({"drained_node": name, "new_quorum_member": successor_name}, text, json)
 
 

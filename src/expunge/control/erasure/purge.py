@@ -80,6 +80,8 @@ class PurgeTracker:
     def record_sweep(self, member: Member, request: PollSweep) -> None:
         # A store that has restarted, perhaps with an old disk, reports round 0 until it has swept again.
         member.swept_round = request.swept_round if request.swept_term == self._leader_term else 0
+        if not member.first_round or not request.known_term:
+            member.first_round = self.round + 1
 
     def require_next_round(self) -> None:
         """With s3, the other stores sweep a removed node's uploads only once they have seen the removal."""

@@ -8,8 +8,9 @@
 | Forms the quorum     | Those of `control/quorum/changes.py`. `remove-node` does not change them.                  |
 
 A *draining* store runs on a removed disk. It hands its copies over and deletes them, and sweeps until it has none.
-A *previous directory* is one that a member has left for another path or disk, so that no store sweeps it. An emptied
-disk is one too, because it cannot be told from an unmounted one.
+A *previous directory* is one that a member has left for another path or disk, or for a copy on another host, so that no
+store sweeps it. An emptied disk is one too, because it cannot be told from an unmounted one. So is that of a refused
+duplicate.
 
 Each store keeps the *disk list*, which is the members and the previous directories, so that it survives the metadata.
 So does the ledger archive, which then names the disks of a history that every node has lost.
@@ -49,6 +50,8 @@ class MemberRecord(Struct, array_like=True):
     disk_id: str = ""
     # See `PollSweep.directory`.
     directory: str = ""
+    # See `PollSweep.copy_id`.
+    copy_id: str = ""
 
     def get_directory_id(self) -> str:
         """Return the name under which `remove-node` accepts this directory alone."""
@@ -62,8 +65,10 @@ class Member:
     contact_time: float = -math.inf
     sent_round: int = 0
     swept_round: int = 0
+    # The first round whose view accounts for the attempt ids on this disk. It is 0 until the first poll.
+    first_round: int = 0
     report: PollSweep | None = None
-    # The last store that was refused because it has this member's name at another address.
+    # The last store that was refused because it has this member's name at another address, or on a superseded disk.
     duplicate_node: NodeConfig | None = None
     duplicate_contact_time: float = -math.inf
 
@@ -141,7 +146,9 @@ class Membership:
         self._placed_nodes: list[PlacedNode] = []
         self._nodes_digest = b""
         self._removed_disk_ids = set(load_values(stored, _REMOVED_DISK_PREFIX, str))
-        self._known_names = {node.name for node in cluster.nodes} | set(load_values(stored, _REMOVED_NAME_PREFIX, str))
+        self._configured_names = {node.name for node in cluster.nodes}
+        # The nodes and the ids of the previous directories that were ever removed.
+        self._removed_names = set(load_values(stored, _REMOVED_NAME_PREFIX, str))
         self.members = {record.node.name: Member(record) for record in load_members(stored)}
         self.draining_stores = {
             record.disk_id: Member(record) for record in load_values(stored, _DRAINING_PREFIX, MemberRecord)
@@ -188,6 +195,8 @@ class Membership:
             member = self.members.get(record.node.name)
             if member is None or member.report is None or not self._is_running(member, now):
                 continue
+            if now - max(member.duplicate_contact_time, self._start_time) <= DRAINING_TIMEOUT_SECONDS:
+                continue  # A refused store may run on that disk.
             if record.disk_id not in ("", _UNKNOWN_DISK_ID, member.record.disk_id):
                 is_local = record.node.host == member.record.node.host and record.directory != member.record.directory
                 if not is_local or record.directory in member.report.absent_directories:
@@ -224,6 +233,10 @@ class Membership:
             self._lists = _MemberLists(nodes, disks, compute_list_digest(disks))
         return self._lists
 
+    def is_removed(self, name: str) -> bool:
+        """Return whether the node `name` was removed, and has not joined again."""
+        return name in self._removed_names and name not in self.members
+
     def count_removed_nodes(self) -> int:
         return len(self._removed_disk_ids)
 
@@ -232,6 +245,8 @@ class Membership:
         if not member or not member.duplicate_node or now - member.duplicate_contact_time > DRAINING_TIMEOUT_SECONDS:
             return None
         old, new = (f"{node.host}:{node.base_port}" for node in (member.record.node, member.duplicate_node))
+        if old == new:
+            return f"{name} also runs at {old} on a disk that it has left. If that is a replaced machine, stop it"
         return f"{name} is a member at {old}, and also runs at {new}, where it joins once the first has stopped"
 
     # Events
@@ -242,7 +257,7 @@ class Membership:
 
     def record_poll(self, request: PollSweep, now: float) -> Member:
         """Return the sender, which joins if it is new. Raise ForbiddenError for a removed disk that is not draining."""
-        record = MemberRecord(request.node, request.disk_id, request.directory)
+        record = MemberRecord(request.node, request.disk_id, request.directory, request.copy_id)
         member = self.find_sender(request)
         if request.disk_id in self._removed_disk_ids:
             if not request.may_hold_objects:
@@ -250,8 +265,8 @@ class Membership:
                 raise ForbiddenError(f"the disk of {record.node.name} was declared destroyed; empty its node directory")
             member = member or self._start_draining(Member(record))
         else:
-            if member is not None and member.record.node != record.node:
-                self._check_member_has_stopped(member, record, now)
+            if member is not None and (member.record.node != record.node or self._is_superseded(record, member)):
+                self._check_member_has_stopped(member, record, request.last_attempt_id > 0, now)
             if member is None or not member.record.disk_id:
                 if request.disk_list_digest:
                     raise StateChangedError(f"the leader knows no disk of {record.node.name}, and needs its disk list")
@@ -269,26 +284,31 @@ class Membership:
         return member
 
     def remove_node(self, name: str, now: float, expected_disk_id: str | None = None) -> None:
-        """Declare all disks of a node destroyed, or one previous directory if `name` is its id.
+        """Declare all disks of a node destroyed, or one previous directory if `name` is its id."""
+        self.remove_member(name, now, expected_disk_id)
+        for directory_id, record in list(self.previous_directories.items()):
+            if name in (directory_id, record.node.name):
+                self._forget_directory(directory_id)
+
+    def remove_member(self, name: str, now: float, expected_disk_id: str | None = None) -> None:
+        """Declare only the current disk of a node destroyed.
 
         A repeat succeeds. It commits too, so that a deposed leader cannot answer it.
         """
         names = self.members.keys() | self.previous_directories.keys()
-        if name not in names and name not in self._known_names:
+        names |= {record.node.name for record in self.previous_directories.values()}
+        if name not in names | self._configured_names | self._removed_names:
             raise NotFoundError(f"the cluster has no such node; its nodes are {sorted(names)}")
         if name in self.members and expected_disk_id not in (None, self.members[name].record.disk_id):
             raise StateChangedError(f"{name} has joined with another disk since its removal was requested")
         if self.members.keys() == {name}:
             raise InvalidInputError(f"{name} is the only node of the cluster")
-        self._known_names.add(name)
+        self._removed_names.add(name)
         self._write_batch.save(_REMOVED_NAME_PREFIX + name, name)
-        for directory_id, record in list(self.previous_directories.items()):
-            if name in (directory_id, record.node.name):
-                self._forget_directory(directory_id)
         if (member := self.members.pop(name, None)) and (disk_id := member.record.disk_id):
             self._removed_disk_ids.add(disk_id)
             self._write_batch.save(_REMOVED_DISK_PREFIX + disk_id, disk_id)
-            if not self._has_timed_out(member, now) and (member.report is None or member.report.may_hold_objects):
+            if not self.has_timed_out(member, now) and (member.report is None or member.report.may_hold_objects):
                 self._start_draining(member)
         self._lists = None
         self._write_batch.save(_MEMBER_PREFIX + name, None)
@@ -296,7 +316,7 @@ class Membership:
 
     def remove_timed_out_draining_stores(self, now: float) -> None:
         for disk_id, member in list(self.draining_stores.items()):
-            if self._has_timed_out(member, now):
+            if self.has_timed_out(member, now):
                 self._finish_draining(disk_id)
 
     def add_listed_disks(self, records: Iterable[MemberRecord]) -> None:
@@ -306,15 +326,14 @@ class Membership:
                 self._forget_directory(MemberRecord(record.node, _UNKNOWN_DISK_ID).get_directory_id())
             member = self.members.get(record.node.name)
             is_in_use = member is not None and not _has_left_directory(record, member.record)
-            is_destroyed = record.disk_id in self._removed_disk_ids or record.get_directory_id() in self._known_names
-            is_removed = member is None and record.node.name in self._known_names
-            if not (is_in_use or is_destroyed or is_removed):
+            is_destroyed = record.disk_id in self._removed_disk_ids or record.get_directory_id() in self._removed_names
+            if not (is_in_use or is_destroyed or self.is_removed(record.node.name)):
                 self._save_previous_directory(record)
 
     def _merge_disk_list(self, sender: MemberRecord, disk_list: bytes) -> None:
         """The state has no disk for `sender`. If that was a member before, the state has lost the other disks too."""
         records = decode_disk_list(disk_list)
-        if sender not in records:
+        if not any(replace(record, copy_id=sender.copy_id) == sender for record in records):
             return  # A disk at another address or path may belong to a copy of the cluster.
         self.add_listed_disks(records)
 
@@ -322,11 +341,21 @@ class Membership:
         self.previous_directories[record.get_directory_id()], self._lists = record, None
         self._write_batch.save(_PREVIOUS_DIRECTORY_PREFIX + record.get_directory_id(), record)
 
-    def _check_member_has_stopped(self, member: Member, sender: MemberRecord, now: float) -> None:
+    def _is_superseded(self, sender: MemberRecord, member: Member) -> bool:
+        """A replaced machine may return under the host name that now leads to its successor."""
+        directory_id = sender.get_directory_id()
+        is_known = directory_id in self.previous_directories or directory_id in self._removed_names
+        return is_known and sender.disk_id != member.record.disk_id
+
+    def _check_member_has_stopped(self, member: Member, sender: MemberRecord, has_objects: bool, now: float) -> None:
         """Two running stores with one name would otherwise replace each other at every poll."""
         has_moved = sender.disk_id == member.record.disk_id and member.report is None
-        if member.record.disk_id and not has_moved and not self._has_timed_out(member, now):
+        if member.record.disk_id and not has_moved and not self.has_timed_out(member, now):
             member.duplicate_node, member.duplicate_contact_time = sender.node, now
+            # A refused store gets no view, so it does not sweep.
+            is_unswept = has_objects and _has_left_directory(sender, member.record)
+            if is_unswept and sender.get_directory_id() not in self.previous_directories:
+                self._save_previous_directory(sender)
             raise UnavailableError(self.describe_name_conflict(sender.node.name, now))
 
     def _is_directory_deleted(self, previous: MemberRecord, request: PollSweep) -> bool:
@@ -338,11 +367,11 @@ class Membership:
         # Of several disks at one path, the sender has seen only one.
         return records == [previous] and previous.directory in request.deleted_directories
 
-    def _has_timed_out(self, member: Member, now: float) -> bool:
+    def has_timed_out(self, member: Member, now: float) -> bool:
         return self.get_silent_seconds(member, now) > DRAINING_TIMEOUT_SECONDS
 
     def _is_running(self, member: Member, now: float) -> bool:
-        return member.swept_round > 0 and not self._has_timed_out(member, now)
+        return member.swept_round > 0 and not self.has_timed_out(member, now)
 
     def _save_member(self, record: MemberRecord) -> Member:
         old_member = self.members.get(record.node.name)
@@ -375,6 +404,7 @@ class Membership:
 
 
 def _has_left_directory(old: MemberRecord, new: MemberRecord) -> bool:
-    """The same disk on a new host has a new address. A member has no `disk_id` before its first poll."""
+    """A disk that was attached to a new host keeps its `copy_id`. A member has no `disk_id` before its first poll."""
     has_other_path = bool(old.directory and new.directory) and old.directory != new.directory
-    return has_other_path or old.disk_id not in ("", new.disk_id)
+    is_copied = old.node.host != new.node.host and bool(old.copy_id and new.copy_id) and old.copy_id != new.copy_id
+    return has_other_path or is_copied or old.disk_id not in ("", new.disk_id)

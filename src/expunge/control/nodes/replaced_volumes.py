@@ -25,6 +25,8 @@ class ReplacedVolume(Struct, frozen=True, array_like=True):
     node_name: str
     # The Unix time at which a store first polled from it again.
     returned_at: float | None = None
+    # The policy has declared it destroyed again since `returned_at`.
+    is_declared_again: bool = False
 
 
 class ReplacedVolumeTracker:
@@ -39,8 +41,8 @@ class ReplacedVolumeTracker:
 
     def record_poll(self, request: PollSweep, unix_time: float) -> None:
         """This runs without the policy too, since an earlier leader may have declared the volume."""
-        if (volume := self._volumes.get(request.disk_id)) and volume.returned_at is None:
-            self._save_volume(replace(volume, returned_at=unix_time))
+        if (volume := self._volumes.get(request.disk_id)) and (volume.returned_at is None or volume.is_declared_again):
+            self._save_volume(replace(volume, returned_at=unix_time, is_declared_again=False))
 
     def declare_volumes(self, now: float) -> bool:
         """Declare the replaced volumes destroyed if their copies are repaired, and return whether there was one."""
@@ -49,7 +51,8 @@ class ReplacedVolumeTracker:
             return False
         for directory_id, record in replaced.items():
             self._membership.remove_node(directory_id, now)
-            self._save_volume(ReplacedVolume(record.disk_id, record.node.name))
+            volume = self._volumes.get(record.disk_id, ReplacedVolume(record.disk_id, record.node.name))
+            self._save_volume(replace(volume, is_declared_again=volume.returned_at is not None))
         return True
 
     def _are_copies_repaired(self, now: float) -> bool:

@@ -20,7 +20,7 @@ logger = logging.getLogger(__name__)
 
 POLL_INTERVAL_SECONDS = 0.5
 PART_TIMEOUT_SECONDS = 30
-_LIST_TIMEOUT_SECONDS = 2
+LIST_TIMEOUT_SECONDS = 2
 
 # Takes a digest and the number of a part.
 PartSource = Callable[[str, int], Awaitable[memoryview]]
@@ -29,6 +29,8 @@ PartSource = Callable[[str, int], Awaitable[memoryview]]
 class BaseDownloader:
     def __init__(self, store: Path, pool: RpcPool) -> None:
         self.store = store
+        # The bases that a source is supplying now.
+        self.active_digests: set[str] = set()
         self._pool = pool
         self._locks: dict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._logged_errors: dict[str, str] = {}
@@ -72,7 +74,7 @@ class BaseDownloader:
         while True:
             with contextlib.suppress(ExpungeError):
                 node = self._pool.peers.sort_nodes(random.sample(nodes, len(nodes)), "store")[0]
-                listing = await self._pool.call(node.host, node.get_port("store"), ListBases(), _LIST_TIMEOUT_SECONDS)
+                listing = await self._pool.call(node.host, node.get_port("store"), ListBases(), LIST_TIMEOUT_SECONDS)
                 nodes = listing.nodes or nodes
                 await self.try_downloads(listing.digests, nodes)
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
@@ -84,9 +86,11 @@ class BaseDownloader:
     async def _copy_base(self, digest: str, source: PartSource) -> None:
         file_list = await source(digest, 0)
         writer = await asyncio.to_thread(BaseWriter, self.store, digest)
+        self.active_digests.add(digest)
         try:
             await asyncio.to_thread(writer.add_part, file_list)
             while not writer.is_complete:
                 await asyncio.to_thread(writer.add_part, await source(digest, writer.next_number))
         finally:
+            self.active_digests.discard(digest)
             await asyncio.to_thread(writer.close)

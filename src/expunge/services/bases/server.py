@@ -1,6 +1,7 @@
 """A store's part: it holds every base of the catalog, serves them, and deletes the others.
 
-A base is no user's data, so no purge waits for it, and it is outside the object store and its sweeps.
+A base is no user's data, so no purge waits for it, and it is outside the object store and its sweeps. An absent one
+counts as a missing copy, and a draining store serves its bases until the members have them.
 """
 
 import asyncio
@@ -14,10 +15,11 @@ from typing import Any
 
 from expunge.catalog import create_default_catalog
 from expunge.config import ProcessSettings
+from expunge.control.replicas import REPLICA_COUNT
 from expunge.errors import ExpungeError, InvalidInputError, NotFoundError
 from expunge.models.bases import get_base_store, list_base_digests, verify_stored_base
 from expunge.protocol import Request, SweepView
-from expunge.services.bases.downloader import POLL_INTERVAL_SECONDS, BaseDownloader
+from expunge.services.bases.downloader import LIST_TIMEOUT_SECONDS, POLL_INTERVAL_SECONDS, BaseDownloader
 from expunge.services.bases.protocol import BaseList, ListBases, ReadBasePart, StoreBase, WriteBasePart
 from expunge.storage.base_files import PART_BYTES, BaseReader, BaseWriter
 from expunge.storage.bucket.objects import Bucket
@@ -38,6 +40,7 @@ class BaseServer:
         self, settings: ProcessSettings, pool: RpcPool, bucket: Bucket | None, get_view: Callable[[], SweepView]
     ) -> None:
         self._settings = settings
+        self._pool = pool
         self._bucket = bucket
         self._get_view = get_view
         self._store = get_base_store(settings.node_directory)
@@ -48,6 +51,20 @@ class BaseServer:
         # By name, since when each entry of the base store has been unused.
         self._unused_times: dict[str, float] = {}
         self._restored_base: BaseWriter | None = None
+        # Whether a download of each base of the catalog has been tried, and whether none was missing afterwards.
+        self._has_tried_downloads = self._has_caught_up = False
+        # This store is draining, and the cluster no longer needs its bases.
+        self.is_handed_over = False
+
+    def list_missing_digests(self) -> list[str]:
+        catalog = self._get_view().catalog
+        digests = list_base_digests(catalog.ensembles) if catalog else []
+        return [digest for digest in digests if not (self._store / digest).is_dir()]
+
+    def get_wait_reason(self) -> str | None:
+        """As with objects, a store that has started does not wait for a base that no reachable peer supplies."""
+        is_waiting = not self._has_tried_downloads or bool(self._downloader.active_digests)
+        return "lacks a base" if is_waiting and not self._has_caught_up and self.list_missing_digests() else None
 
     def get_worker_handlers(self) -> dict[type[Request[Any]], Handler]:
         return {ListBases: self._list_bases, ReadBasePart: self._read_part}
@@ -61,14 +78,27 @@ class BaseServer:
         """Run until cancelled. Unread data may belong to a deleted ensemble, whose base a restore would need."""
         while True:
             view, listing = self._get_view(), await self._list_bases(ListBases())
+            should_upload = view.is_draining or view.nodes[:1] == [self._settings.node]
             for digest in listing.digests:
                 try:
-                    await self._keep_base(digest, should_upload=view.nodes[:1] == [self._settings.node])
+                    await self._keep_base(digest, should_upload=should_upload)
                 except (ExpungeError, OSError) as error:
                     self._downloader.log_error(digest, error)
+            if view.catalog is not None:
+                self._has_tried_downloads = True
+                self._has_caught_up = self._has_caught_up or not self.list_missing_digests()
+            if view.is_draining:
+                held_digests = set(listing.digests).difference(self.list_missing_digests())
+                self.is_handed_over = all([await self._has_enough_copies(digest, view) for digest in held_digests])
             if view.catalog is not None and not has_unread_data():
                 await asyncio.to_thread(self._delete_unused_entries, listing.digests)
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
+
+    async def _has_enough_copies(self, digest: str, view: SweepView) -> bool:
+        if digest in self._uploaded_digests:
+            return True
+        holders = await self._pool.call_nodes(view.nodes, "store", ReadBasePart(digest, 0), LIST_TIMEOUT_SECONDS)
+        return len(holders) >= min(REPLICA_COUNT, len(view.nodes))
 
     async def _list_bases(self, request: ListBases) -> BaseList:
         view = self._get_view()
@@ -114,7 +144,8 @@ class BaseServer:
         if now >= self._verification_times.get(digest, -math.inf) + VERIFICATION_INTERVAL_SECONDS:
             await asyncio.to_thread(verify_stored_base, self._store, digest)
             self._verification_times[digest] = now
-        peers = [node for node in (await self._list_bases(ListBases())).nodes if node != self._settings.node]
+        nodes = [*(await self._list_bases(ListBases())).nodes, *self._get_view().draining_nodes]
+        peers = [node for node in nodes if node != self._settings.node]
         await self._downloader.download_base(digest, peers, self._read_bucket_part if self._bucket else None)
         if self._bucket and should_upload and digest not in self._uploaded_digests:
             await self._upload_base(self._bucket, digest)

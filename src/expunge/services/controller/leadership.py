@@ -141,8 +141,15 @@ class Leadership:
             raise NotLeaderError("this controller has stopped leading")
         if isinstance(request, _DRIVER_REQUEST_TYPES):
             return self._handle_driver_request(request)
+        if isinstance(request, protocol.RemoveNode):
+            return self._quorum_driver.handle_removal(request, self.leader.machine, self._submit_request)
         if isinstance(request, protocol.PollGrantor):
             self._reachability.record_grantor_call(request.node_name)
+        return self._submit_request(request)
+
+    def _submit_request(self, request: protocol.Request[Any]) -> Awaitable[Any]:
+        if self._term_end.done():
+            raise NotLeaderError("this controller has stopped leading")
         reply = self._term_end.get_loop().create_future()
         self._handle_event(events.RequestReceived(request, reply))
         return reply

@@ -24,10 +24,10 @@ from expunge.control.quorum.changes import (
     plan_request,
 )
 from expunge.control.quorum.replacement import ReplacementPlanner
-from expunge.errors import ExpungeError, InvalidInputError, StateChangedError, UnavailableError
+from expunge.errors import ConflictError, ExpungeError, InvalidInputError, StateChangedError, UnavailableError
 from expunge.formats import EPOCH_SHIFT
 from expunge.identity.claims import Incarnation
-from expunge.protocol import ChangeQuorum, QuorumProgress, Reply, Request
+from expunge.protocol import ChangeQuorum, QuorumProgress, RemoveNode, Reply, Request
 from expunge.services.controller.quorum_probe import (
     MAX_BLOCKED_SECONDS,
     find_unreachable_names,
@@ -66,12 +66,29 @@ class QuorumDriver:
         self.incarnation = Incarnation()
         self._wait_reason: str | None = None
         self._has_work = asyncio.Event()
+        # No node is removed from the cluster while it is being chosen for a seat.
+        self._seat_lock = asyncio.Lock()
 
     def get_progress(self) -> QuorumProgress:
         quorum = self._view.get_quorum()
         return QuorumProgress(quorum, self._wait_reason if quorum.change else None)
 
+    async def handle_removal(
+        self, request: RemoveNode, machine: ControlMachine, submit: Callable[[RemoveNode], Awaitable[None]]
+    ) -> None:
+        """`submit` passes the request to `machine`, and returns after its commit."""
+        async with self._seat_lock:
+            if request.is_drain:
+                _, quorum = await self._read_quorum()
+                if any(node.name == request.name for node in quorum.list_nodes()):
+                    raise ConflictError(f"{request.name} has a seat in the quorum: repeat `expunge drain` to move it")
+            await submit(request)
+
     async def handle_request(self, request: ChangeQuorum, machine: ControlMachine) -> QuorumProgress:
+        async with self._seat_lock:
+            return await self._change_quorum(request, machine)
+
+    async def _change_quorum(self, request: ChangeQuorum, machine: ControlMachine) -> QuorumProgress:
         stored_data, quorum = await self._read_quorum()
         if request.generation not in (None, quorum.generation):
             raise StateChangedError(f"the quorum has generation {quorum.generation}, and not {request.generation}")
@@ -89,6 +106,8 @@ class QuorumDriver:
         next_quorum = plan_request(quorum, request.action, request.name, nodes, reachable_nodes)
         if next_quorum != quorum:
             is_removal = next_quorum.change and next_quorum.change.action == "remove"
+            if next_quorum.change and not is_removal and machine.membership.is_removed(request.name):
+                raise UnavailableError(f"{request.name} was removed from the cluster, and has not joined again")
             if is_removal and (reason := find_service_blocker(next_quorum, unreachable_names)):
                 raise InvalidInputError(reason)
             await self._commit_quorum(stored_data, next_quorum)
@@ -150,8 +169,7 @@ class QuorumDriver:
         is_first_generation = quorum.generation <= FIRST_QUORUM_GENERATION
         if quorum.get_rank() > self._published_rank:
             await self._publish_quorum(quorum, [] if is_first_generation else machine.membership.list_storage_nodes())
-        if (next_quorum := await self._plan_replacement(machine, planner, quorum)) != quorum:
-            await self._commit_quorum(stored_data, next_quorum)
+        if await self._commit_replacement(machine, planner, stored_data, quorum):
             return None
         if is_first_generation:
             return None
@@ -171,15 +189,23 @@ class QuorumDriver:
         await self._commit_quorum(stored_data, advance_change(quorum))
         return None
 
-    async def _plan_replacement(self, machine: ControlMachine, planner: ReplacementPlanner, quorum: Quorum) -> Quorum:
+    async def _commit_replacement(
+        self, machine: ControlMachine, planner: ReplacementPlanner, stored_data: bytes | None, quorum: Quorum
+    ) -> bool:
+        """Return whether `planner` had a record to commit."""
         if self._settings.is_local_cluster or not self._cluster.replacement_timeout_seconds:
-            return quorum
-        if quorum.change:
-            return planner.plan_reversal(quorum, time.monotonic())
-        reports = await self._call_supervisors(quorum.members, quorum)
-        membership, now = machine.membership, time.monotonic()
-        running_nodes = [member.record.node for member in membership.list_running_members(now)]
-        return planner.plan_change(quorum, reports, membership.list_storage_nodes(), running_nodes, now)
+            return False
+        reports = {} if quorum.change else await self._call_supervisors(quorum.members, quorum)
+        async with self._seat_lock:
+            membership, now = machine.membership, time.monotonic()
+            if quorum.change:
+                next_quorum = planner.plan_reversal(quorum, now)
+            else:
+                running_nodes = [member.record.node for member in membership.list_running_members(now)]
+                next_quorum = planner.plan_change(quorum, reports, membership.list_storage_nodes(), running_nodes, now)
+            if next_quorum != quorum:
+                await self._commit_quorum(stored_data, next_quorum)
+        return next_quorum != quorum
 
     async def _reconcile_etcd(self) -> str | None:
         """Make the members of managed etcd match the record, or return what that waits for. A node adds itself."""

@@ -85,6 +85,8 @@ class ItemQuery(Struct):
 class NodeQuery(Struct):
     # The removal is refused if the node has another disk than this `disk_id` of its status.
     disk_id: str | None = None
+    # Removes only the current disk, and is refused if the cluster needs the node.
+    drain: bool = False
 
 
 _ERASURE_CONTRACT = Contract(
@@ -327,6 +329,7 @@ class CoreRoutes:
 
     async def remove_node(self, request: Request) -> Response:
         """Declare a node's disk destroyed."""
-        removal = protocol.RemoveNode(request.path_params["name"], decode_query(request, NodeQuery).disk_id)
+        query = decode_query(request, NodeQuery)
+        removal = protocol.RemoveNode(request.path_params["name"], query.disk_id, query.drain)
         await self._context.submit_change(request, removal)
         return create_json_response(api.RemovedNode(request.path_params["name"]))

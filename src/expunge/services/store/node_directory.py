@@ -30,6 +30,12 @@ def load_disk_id(node_directory: Path) -> str:
     return _read_disk_id(node_directory)
 
 
+def read_copy_id(node_directory: Path) -> str:
+    """Return a value that a mount on another machine preserves, and that no copy of the files does."""
+    status = _list_id_paths(node_directory)[0].stat()
+    return f"{status.st_ino}:{status.st_ctime_ns}"
+
+
 def _create_missing_ids(node_directory: Path) -> None:
     disk_path, objects_path, first_objects_path = _list_id_paths(node_directory)
     try:

@@ -36,6 +36,7 @@ from expunge.services.store.node_directory import (
     ViewFile,
     load_disk_id,
     may_hold_other_objects,
+    read_copy_id,
 )
 from expunge.services.store.object_service import ObjectService
 from expunge.services.store.options import BUFFER_MEMORY_SHARE, CACHE_MEMORY_SHARE, StoreOptions
@@ -82,6 +83,7 @@ class Store:
         if settings.is_restoring and not Path(settings.node_directory, "disk_id").exists():
             write_restore_marker(Path(settings.node_directory).parent)
         self._disk_id = load_disk_id(Path(settings.node_directory))
+        self._copy_id = read_copy_id(Path(settings.node_directory))
         self._watcher = DirectoryWatcher(settings.node_directory, self._disk_id)
         self._disk_list = ViewFile(settings.node_directory, DISK_LIST_FILE_NAME)
         self._unread_data_file = UnreadDataFile(settings.node_directory)
@@ -127,12 +129,12 @@ class Store:
             handlers[ReportCorruptCopy] = functools.partial(self._record_suspect_key, directory)
         handlers[RecoverBatches] = functools.partial(self._recover_batches, bucket)
         self._bases = BaseServer(settings, pool, bucket, lambda: self._references.view)
-        handlers |= self._bases.get_handlers()
         self._catalog_writer = CatalogWriter(settings.node_directory, bucket)
         # None once this process has written the cluster's identity to it.
         self._unidentified_bucket = bucket
-        self.request_types = list(handlers)
+        self.request_types = [*handlers, *self._bases.get_handlers()]
         handlers = {request_type: self._refuse_while_draining(handler) for request_type, handler in handlers.items()}
+        handlers |= self._bases.get_handlers()  # A draining store may have the last copy of a base.
         handlers[GetCatchUpWaitReason] = self._get_catch_up_wait_reason
         self._server = create_internal_server(settings, handlers)
         self._relay = WorkerRelay(settings, pool, self._objects)
@@ -172,7 +174,7 @@ class Store:
             return _REMOVED_REASON
         if not self._service.is_swept.is_set() or self._settings.node not in self._references.view.nodes:
             return "has not joined the cluster"
-        return None if self._bucket else self._repairer.catch_up.wait_reason
+        return (None if self._bucket else self._repairer.catch_up.wait_reason) or self._bases.get_wait_reason()
 
     async def _recover_batches(self, bucket: Bucket | None, request: RecoverBatches) -> RecoveredBatches:
         from expunge.services.store.batch_recovery import BatchRecovery  # Only this call needs Arrow and Numba.
@@ -259,7 +261,8 @@ class Store:
 
     def _is_drained(self) -> bool:
         has_uploads = self._bucket is not None and self._bucket[0].has_unfinished_uploads()
-        return self._is_draining and not has_uploads and not any(self._directory.sizes.values())
+        has_objects = has_uploads or any(self._directory.sizes.values())
+        return self._is_draining and not has_objects and self._bases.is_handed_over
 
     def _list_absent_directories(self) -> tuple[str, ...]:
         paths = set(self._references.view.previous_directories)
@@ -305,7 +308,7 @@ class Store:
             certificate_expiry_time=find_near_expiry(config.cluster.tls, config.cluster.etcd_tls),
             reload_error=find_reload_error(self._settings),
             oldest_unwritten_seconds=self._directory.get_oldest_buffered_seconds(),
-            missing_copy_count=self._repairer.get_missing_copy_count(),
+            missing_copy_count=self._repairer.get_missing_copy_count() + len(self._bases.list_missing_digests()),
             lost_keys=self._repairer.list_lost_keys(),
             counted_node_names=None if self._bucket else self._repairer.counted_node_names,
             unreachable_nodes=self._repairer.probes.list_unreachable_nodes(),
@@ -315,6 +318,7 @@ class Store:
             trainer_count=self._settings.trainer_count if "trainer" in roles else 0,
             predictor_count=config.serving.processes_per_node if "predictor" in roles else 0,
             directory="" if self._settings.is_local_cluster else self._settings.node_directory,
+            copy_id=self._copy_id,
             absent_directories=absent_directories,
             deleted_directories=tuple(self._seen_directories.intersection(absent_directories)),
             disk_list=self._disk_list.data,
