@@ -308,6 +308,8 @@ class GrantorUpdate(Message, frozen=True):
     unchecked_seconds: float = 0
     # The leader's setting, once the ledger archive has it. No grantor exceeds it, so a replacement waits long enough.
     long_lease_seconds: float = 0
+    # The unchecked time after the start of a pause that shortens no lease, because a replacement waits as much longer.
+    allowed_unchecked_seconds: float = 0
 
 
 class PollGrantor(Request[GrantorUpdate], frozen=True):
