@@ -256,6 +256,8 @@ No program can decide these cases. Each entry has the argument.
 
 ## Fixed bugs
 
+- [A restore misses an archive that the cluster wrote](bugs/restore-misses-an-archive.md)
+- [An upgraded cluster that is restored into a new bucket loses its prefix](bugs/restore-into-new-bucket-loses-prefix.md)
 - [A volume that returns beside its successor neither sweeps nor blocks purges](bugs/returned-duplicate-does-not-block-purges.md)
 - [With seeds, a restore forgets a node that is off](bugs/restore-with-seeds-forgets-absent-node.md)
 - [Overlapping drains exit 0 with two nodes, and leave a drained member](bugs/overlapping-drains-leave-two-copies.md)

@@ -162,6 +162,19 @@ def test_wiped_node_that_starts_first_does_not_displace_the_prefix_of_the_first_
     assert directories.start_directory("b", "bca") == directories.start_directory("a", "abc") == FINGERPRINT
 
 
+async def test_empty_disks_find_the_old_prefix_in_a_bucket_that_was_filled_by_a_restore(directories, mock_s3):
+    directories.create_old_directory("data", "abc")
+    assert directories.start_directory("data", "abc") == OLD_NAME
+    mock_s3.objects.clear()
+    await PrefixClaim(mock_s3.config, SECRETS, OLD_NAME).claim_prefix(create_claim(1, "m", "abc"))
+    assert directories.start_directory("b", "bca") == OLD_NAME
+    assert directories.start_directory("copy", "def", 'id = "test"') == f"{FINGERPRINT}_test"
+    # Release 0.8.0 gave empty disks the new name.
+    await PrefixClaim(mock_s3.config, SECRETS, NEW_NAME).claim_prefix(create_claim(2, "m", "abc"))
+    directories.check_refusal(f"{OLD_NAME}, {NEW_NAME}.* migrated_bucket_prefix", "c", "cab")
+    assert directories.start_directory("c", "cab", f'migrated_bucket_prefix = "{NEW_NAME}"') == NEW_NAME
+
+
 def test_only_a_first_start_needs_the_bucket(directories, mock_s3):
     directories.start_directory("data")
     mock_s3.intercept_request = lambda request: (403, "InvalidAccessKeyId")

@@ -5,6 +5,7 @@ import shutil
 import pytest
 from msgspec.structs import replace
 
+from expunge.cluster.identity import inherit_id_rules
 from expunge.errors import ClusterReplacedError, IdentityConflictError, InvalidInputError, UnavailableError
 from expunge.storage.archive.location import create_claim
 from expunge.storage.archive.records import get_id_rules, get_shard_layout
@@ -74,6 +75,30 @@ async def test_operator_chooses_among_an_original_its_test_restore_and_its_repla
             await check_refusal(disks.take_snapshot(create_settings(hosts, is_moved=is_moved)), tmp_path)
     assert await test_restore.take_snapshot(create_settings("uvw", cluster_id="test")).start_cluster() == {"trial"}
     assert await Disks(create_settings("def")).restore_backup(original, "replace") == {"original", "replacement"}
+
+
+@pytest.mark.parametrize("has_disks", [False, True])
+async def test_archive_from_a_return_to_an_earlier_release_is_chosen_again(create_settings, has_disks):
+    settings, chosen_settings = create_settings("abc"), create_settings("abc", **choose_archive("second"))
+    backup = await write_old_archive(settings, "first", "first")
+    await (upgraded := backup.take_snapshot()).start_cluster()
+    returned = await write_old_archive(settings, "second", "second")
+    await upgraded.take_snapshot().start_cluster()  # The new archive may be a test restore's.
+    with pytest.raises(InvalidInputError, match=r"first \(at.*second \(at.*migrated_archive_id"):
+        await Disks(settings).restore_backup(backup, "replace")
+    with pytest.raises(InvalidInputError, match="migrated_archive_id"):
+        await inherit_id_rules(settings, ())
+    with pytest.raises(IdentityConflictError, match="migrated_archive_id"):
+        await returned.start_cluster()
+    if has_disks:
+        assert await returned.take_snapshot(chosen_settings).start_cluster() == {"second"}
+    else:
+        assert await Disks(chosen_settings).restore_backup(backup, "replace") == {"first", "second"}
+    # The new choice is stored.
+    for source in (backup, upgraded):
+        assert await Disks(settings).restore_backup(source, "replace") == {"first", "second"}
+    with pytest.raises(IdentityConflictError, match="continues another"):
+        await upgraded.start_cluster()
 
 
 async def test_raw_copy_with_a_new_id_does_not_take_the_archive_of_its_original(create_settings, tmp_path):

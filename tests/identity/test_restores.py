@@ -2,7 +2,8 @@
 
 import pytest
 
-from expunge.errors import ClusterReplacedError, InvalidInputError, UnavailableError
+from expunge.cluster.identity import check_archive_claim
+from expunge.errors import ClusterReplacedError, InvalidInputError
 from tests.identity.test_starts import check_refusal, start_with_erasure
 from tests.support import identities
 from tests.support.disks import read_files
@@ -120,9 +121,37 @@ async def test_replacement_needs_no_write_to_a_location_that_the_archive_has_lef
             await disks.start_cluster()
 
 
+@pytest.mark.parametrize(("mode", "hosts"), [("replace", "xyz"), (None, "abc")])
+async def test_restore_leaves_a_pointer_although_its_own_archive_has_the_higher_version(
+    create_settings, tmp_path, mode, hosts
+):
+    original = await start_with_erasure(create_settings("abc"))
+    restored = Disks(identities.create_settings(str(tmp_path / "new-archive"), hosts))
+    await restored.start_cluster()
+    await restored.archive.write_watermark(1000)
+    await restored.restore_backup(original, mode)
+    await restored.start_cluster()
+    await restored.erase_user("later")
+    assert await original.restore_backup(None, "replace") == {"original", "later"}
+
+
+async def test_up_starts_after_a_return_from_a_replacement_with_another_archive(create_settings, tmp_path):
+    original = await start_with_erasure(settings := create_settings(tmp_path / "original"))
+    replacement = Disks(identities.create_settings(str(tmp_path / "new-archive"), tmp_path / "replacement"))
+    await replacement.restore_backup(original, "replace")
+    await replacement.start_cluster()
+    with pytest.raises(InvalidInputError, match="was replaced"):
+        await check_archive_claim(settings, is_new_directory=False)
+    await original.restore_backup(None, "replace")
+    await check_archive_claim(settings, is_new_directory=False)
+
+
+@pytest.mark.parametrize("skips_check", [False, True])
 @pytest.mark.parametrize("changes", [{"user_id_type": "auto"}, {"shard_count": 5}], ids=str)
-async def test_backup_is_refused_after_its_cluster_was_founded_again_with_other_values(create_settings, changes):
+async def test_backup_is_refused_after_its_cluster_was_founded_again_with_other_values(
+    create_settings, changes, skips_check
+):
     await (original := Disks(create_settings("abc"))).start_cluster()
     await start_with_erasure(create_settings("abc", ensemble_keys=changes))
-    with pytest.raises(UnavailableError, match=f"{next(iter(changes))} = "):
-        await Disks(create_settings("xyz")).restore_backup(original, "replace")
+    with pytest.raises(InvalidInputError, match=f"founded again.*{next(iter(changes))} = "):
+        await Disks(create_settings("xyz", skips_archive_check=skips_check)).restore_backup(original, "replace")

@@ -95,6 +95,8 @@ class Disks:
             contents, _ = await archives.read_archives(LedgerCopies(b""))
         elif mode == "copy":
             await archives.record_copy(self.client.ledger)
+        else:
+            await archives.record_predecessors(self.client.ledger)
         return list_labels(contents)
 
 

@@ -16,7 +16,13 @@ from expunge.storage.archive.claims import create_replaced_error
 from expunge.storage.archive.ledger_archive import IdRules, ShardLayout
 from expunge.storage.archive.location import create_claim, create_directory_location, describe_other_location
 from expunge.storage.archive.records import create_archive_record
-from expunge.storage.archive.search import UNKNOWN_ID_RULES_MESSAGE, check_default_id, describe_conflict, find_archive
+from expunge.storage.archive.search import (
+    UNKNOWN_ID_RULES_MESSAGE,
+    check_default_id,
+    describe_conflict,
+    find_archive,
+    find_archives,
+)
 
 # An existing directory starts without its archive, and its health then names the fault.
 ARCHIVE_TIMEOUT_SECONDS = 2
@@ -55,16 +61,16 @@ def apply_restore_mode(deployment: Deployment, mode: RestoreMode | None, backup_
 
 
 async def check_archive_claim(settings: ProcessSettings, is_new_directory: bool) -> None:
-    """Under `expunge up`, raise InvalidInputError if the configured archive belongs to another location."""
+    """Under `expunge up`, raise InvalidInputError if the archive belongs to another location."""
     if not settings.is_local_cluster or settings.is_moved:
         return
     try:
         async with asyncio.timeout(ARCHIVE_TIMEOUT_SECONDS):
-            archive = await find_archive(settings, create_archive_record(settings))
-            claim = await archive.read_claim() if archive else None
+            # A restore claims only the last archive, to which the configured one may merely point.
+            claim = (await find_archives(settings, [])).get_highest_claim()
     except IdentityConflictError as error:
         raise InvalidInputError(str(error)) from error
-    except (UnavailableError, TimeoutError):
+    except TimeoutError:
         return
     if claim and not judge_claim(create_claim(settings, Incarnation()), claim).permits_writes:
         if claim.incarnation.number > 1 and not is_new_directory:
@@ -83,7 +89,7 @@ async def inherit_id_rules(settings: ProcessSettings, omitted_keys: Collection[s
         return config
     is_type_omitted = "ensemble.user_id_type" in omitted_keys
     try:
-        if (archive := await find_archive(settings, record)) is None:
+        if (archive := await find_archive(settings, record, has_lost_disks=True)) is None:
             await check_default_id(settings)
     except IdentityConflictError as error:
         raise InvalidInputError(str(error)) from error

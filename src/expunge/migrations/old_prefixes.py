@@ -4,6 +4,8 @@ PREFIX/FINGERPRINT/                    the objects of a cluster that release 0.1
 PREFIX/FINGERPRINT-HASH/               those of a later cluster, whose `bucket.json` names the prefix
 PREFIX/FINGERPRINT-owners/NAME         where the cluster of the prefix NAME ran, as JSON
 PREFIX/FINGERPRINT-links/CLUSTER_ID    the name of that cluster's prefix
+
+Without a link, the claims of `storage/bucket/prefixes.py` show which prefix a cluster id has written.
 """
 
 import contextlib
@@ -85,6 +87,18 @@ class OldPrefixes:
         links = self._read_records("links", str)
         if name := links.get(self._claim.cluster_id):
             return name
+        # A cluster that has moved to another bucket by a restore keeps its prefix, and has no link there.
+        claims = self._read_records("claims", Claim)
+        names = sorted(name for name, claim in claims.items() if claim.cluster_id == self._claim.cluster_id)
+        if chosen_name in names:
+            return self._write_link(chosen_name)
+        if len(names) == 1:
+            return names[0]
+        if names:
+            raise InvalidInputError(
+                f'the cluster "{self._claim.cluster_id}" has written the bucket prefixes {", ".join(names)}. Set'
+                " [cluster] migrated_bucket_prefix to the one that it wrote last, and delete the others"
+            )
         if self._claim.cluster_id != DEFAULT_CLUSTER_ID:
             return self._new_name
         locations: dict[str, Location | None] = {**self._read_owner_locations()}

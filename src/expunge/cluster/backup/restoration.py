@@ -202,6 +202,8 @@ class Restoration:
                 await self._check_free_space(evidence, plan)
             evidence = await self._replace_cluster(ledger, evidence)
             plan = _create_plan(evidence)
+        elif self._mode is None:
+            await self.archives.record_predecessors(ledger)
         await self.archives.claim_bucket_prefix()
         try:
             await self._restore_bases()

@@ -31,6 +31,7 @@ from expunge.services.controller.archive_client import ArchiveClient
 from expunge.storage.archive.claims import take_over
 from expunge.storage.archive.ledger_archive import ARCHIVE_KEY, ArchiveRecord
 from expunge.storage.archive.location import create_claim
+from expunge.storage.archive.records import get_location_key
 from expunge.storage.archive.search import ArchiveSearch, create_archive, find_archives
 from expunge.storage.ledger.client import Ledger
 from expunge.storage.objects.backends import open_prefix_claim
@@ -99,9 +100,18 @@ class RestoreArchives:
         search = self._search = await self._find_archives(self._settings.cluster_id)
         self._check_claims(search)
         own_archives, other_archives, error = [*search.archives], search.unchosen_archives, search.error
+        conflict = search.conflict
         if self._mode == "copy":
             source = await self._find_archives(self._source_id)
             other_archives, error = [*source.archives, *source.unchosen_archives], error or source.error
+            conflict = conflict or source.conflict
+        if conflict:
+            raise InvalidInputError(
+                "the cluster was founded again with other [ensemble] keys than those of this restore, so its later"
+                f" erasures would match none of the restored records. Restore a backup from after that."
+                " Otherwise move that archive away, restore as without one, and send its erasures again before any"
+                f" traffic. ({conflict})"
+            )
         if not own_archives and not other_archives:
             # Only an archive shows that no erasure is missing: the ledgers may be emptied, and a backup is older.
             error = error or "none was found"
@@ -131,9 +141,21 @@ class RestoreArchives:
         except ClusterReplacedError as error:
             raise ConflictError("another replacement has claimed the ledger archive meanwhile") from error
         self.incarnation = claim.incarnation
-        # The first leader leaves a pointer there if that is not the configured location.
-        record = next(iter(search.archives.values()), client.configured_record)
+        record = self._add_predecessors(next(iter(search.archives.values()), client.configured_record))
         await client.write_record(replace(record, cluster_id=claim.cluster_id, incarnation=claim.incarnation))
+
+    async def record_predecessors(self, ledger: Ledger) -> None:
+        """Call this in a restore without a mode, whose backup may name an archive that the disks do not know."""
+        record = self._nodes.archive_record
+        if record and (extended := self._add_predecessors(record)) != record:
+            await ArchiveClient(self._settings, ledger).write_record(extended)
+
+    def _add_predecessors(self, record: ArchiveRecord) -> ArchiveRecord:
+        """Return `record` with every other archive of the search. The first leader leaves a pointer in each."""
+        others = (replace(item, predecessors=()) for item in self._search.archives.values())
+        predecessors = {get_location_key(item): item for item in (*record.predecessors, *others)}
+        predecessors.pop(get_location_key(record), None)
+        return replace(record, predecessors=tuple(predecessors.values()))
 
     async def claim_bucket_prefix(self) -> None:
         """Call this before the first write of an object. The stores of a restore make no check of their own."""

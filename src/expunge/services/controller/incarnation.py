@@ -35,6 +35,7 @@ async def claim_archives(client: ArchiveClient, search: ArchiveSearch, is_at_res
     if search.unchosen_archives:
         raise IdentityConflictError(
             f"these disks wrote the ledger archive {search.unchosen_archives[0].id}, and the cluster continues another."
+            " If the cluster has returned to an earlier release on them, set [cluster] migrated_archive_id to that id."
             " If they are a test restore, set [cluster] id. If they were replaced, delete them"
         )
     local, stored = create_claim(settings, client.incarnation), search.get_highest_claim()

@@ -13,7 +13,7 @@ from msgspec.structs import asdict, replace
 from expunge.config import DEFAULT_CLUSTER_ID, Config, ProcessSettings
 from expunge.errors import IdentityConflictError, UnavailableError
 from expunge.identity.claims import Claim, Incarnation, judge_claim
-from expunge.migrations.old_archives import LINKS_DIRECTORY, find_named_archive, find_old_archive
+from expunge.migrations.old_archives import LINKS_DIRECTORY, OldArchive, find_named_archive, find_old_archive
 from expunge.storage.archive.ledger_archive import ArchiveRecord, LedgerArchive
 from expunge.storage.archive.location import create_claim
 from expunge.storage.archive.records import (
@@ -46,6 +46,8 @@ class ArchiveSearch:
     claims: list[Claim] = field(default_factory=list)
     # Set if an archive that must exist cannot be read, so that `archives` may lack erasures.
     error: str | None = None
+    # Set, together with `error`, if an intact archive has erasures under other id rules or another shard layout.
+    conflict: str | None = None
     # The recorded locations, whether or not they can be read.
     records: list[ArchiveRecord] = field(default_factory=list)
     # Archives of an earlier release that a record names, and that the operator has not chosen. Only read them.
@@ -65,11 +67,15 @@ class ArchiveSearch:
         return max(self.claims, key=lambda claim: claim.incarnation, default=None)
 
 
-async def find_archive(settings: ProcessSettings, record: ArchiveRecord) -> LedgerArchive | None:
+async def find_archive(
+    settings: ProcessSettings, record: ArchiveRecord, *, has_lost_disks: bool = False
+) -> LedgerArchive | None:
     """Return the archive of `settings.cluster_id` at `record.location`, with any marker."""
     archive = LedgerArchive(open_files(settings, record), settings.cluster_id)
     await archive.load_position()
-    return archive if archive.exists else await find_old_archive(settings, record)
+    if archive.exists:
+        return archive
+    return await find_old_archive(settings, record, verifies_link=has_lost_disks or settings.is_restoring)
 
 
 async def find_marked_archive(settings: ProcessSettings, record: ArchiveRecord) -> LedgerArchive | None:
@@ -177,12 +183,15 @@ class _ArchiveFinder:
             self.search.records.append(candidate)
             with self.record_errors(candidate, is_required):
                 archive = await find_archive(self._settings, candidate)
-                named = await find_named_archive(self._settings, candidate) if record.old_owner else None
+                is_marked = archive is not None and (not record.marker or await archive.has_marker(record.marker))
+                # The link may have led to another old archive when `record` was written.
+                may_name_other = record.old_owner or (isinstance(archive, OldArchive) and not is_marked)
+                named = await find_named_archive(self._settings, candidate) if may_name_other else None
                 is_unchosen = named is not None and (archive is None or archive.id != named.id)
                 if named and is_unchosen:
                     is_found = True
                     self.search.unchosen_archives.append(named)
-                if archive and not is_unchosen and (not record.marker or await archive.has_marker(record.marker)):
+                if archive and not is_unchosen and is_marked:
                     is_found = True
                     await self.add_archive(candidate, archive, requires_successor=is_required)
                 elif archive:
@@ -203,6 +212,7 @@ class _ArchiveFinder:
         with self.record_errors(record):
             if conflict := await describe_conflict(archive, self._settings.config):
                 del self.search.archives[archive]  # Its erasures would be reported as purged, and match nothing.
+                self.search.conflict = f"{describe_location(record)}: {conflict}"
                 raise UnavailableError(conflict)
             successor = await archive.read_successor()
             if successor and successor.location != NO_LOCATION:
