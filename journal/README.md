@@ -256,6 +256,7 @@ No program can decide these cases. Each entry has the argument.
 
 ## Fixed bugs
 
+- [Three ensembles of 4,096 shards crash every leader](bugs/leader-transaction-limit-with-clock-ids.md)
 - [A restore misses an archive that the cluster wrote](bugs/restore-misses-an-archive.md)
 - [An upgraded cluster that is restored into a new bucket loses its prefix](bugs/restore-into-new-bucket-loses-prefix.md)
 - [A volume that returns beside its successor neither sweeps nor blocks purges](bugs/returned-duplicate-does-not-block-purges.md)

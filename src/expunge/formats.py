@@ -19,8 +19,8 @@ TOMBSTONE_BYTES = 32
 # An erasure's id is this many bytes in hexadecimal.
 ERASURE_ID_BYTES = 16
 BATCH_GROUP = "batches"
-# A voter page of three ensembles with the most shards has this many voters.
-MAX_UNCOMPRESSED_VOTERS = 192
+# All 64 voter pages of this size leave a fifth of a transaction for the version's header and the log.
+MAX_UNCOMPRESSED_PAGE_BYTES = 16 * 1024
 
 ErasureState = Literal["queued", "acknowledged", "retrained", "purged"]
 ERASURE_STATES: tuple[ErasureState, ...] = ("queued", "acknowledged", "retrained", "purged")
@@ -268,13 +268,13 @@ class VoterPage(Message, frozen=True):
     checksums: dict[int, int] = field(default_factory=dict)
 
 
-def compress_large_page(page: VoterPage) -> VoterPage | bytes:
-    """Return the value to store. All pages must fit into one transaction, and this saves 40% of a voter's bytes."""
-    if len(page.voters) <= MAX_UNCOMPRESSED_VOTERS:
-        return page
+def encode_voter_page(page: VoterPage) -> bytes:
+    """Compress a large page, which saves 40% of its bytes, because all pages must fit into one transaction."""
+    if len(data := msgpack.encode(page)) <= MAX_UNCOMPRESSED_PAGE_BYTES:
+        return data
     import lzma  # Some builds of Python lack it.
 
-    return lzma.compress(msgpack.encode(page), preset=0)
+    return msgpack.encode(lzma.compress(data, preset=0))
 
 
 def decode_voter_page(value: bytes) -> VoterPage:

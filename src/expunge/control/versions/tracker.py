@@ -22,7 +22,7 @@ from expunge.formats import (
     VersionHistory,
     VoterPage,
     VoterRecord,
-    compress_large_page,
+    encode_voter_page,
     get_voter_page_key,
 )
 from expunge.migrations.old_catalogs import get_catalog_revision
@@ -104,7 +104,7 @@ class VersionTracker:
         page_bytes = 0
         for page_index in changed_pages:
             self._pages[page_index] = self._create_page(page_index)
-            data = msgspec.msgpack.encode(compress_large_page(self._pages[page_index]))
+            data = encode_voter_page(self._pages[page_index])
             self._page_checksums[page_index] = self._publish_value(get_voter_page_key(page_index), data)
             page_bytes += len(data)
         page_versions = [

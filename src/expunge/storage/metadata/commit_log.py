@@ -360,8 +360,9 @@ class CommitLog:
         """Write all parts of an entry but the last, and return the rest with `serving`. `state` has the entry."""
         data = _encode_entry(_get_entry_key(commit_number), data)
         serving_bytes = sum(len(value or b"") for value in serving.values())
-        part_bytes = min(MAX_PART_BYTES, MAX_TRANSACTION_BYTES - TRANSACTION_OVERHEAD_BYTES - serving_bytes)
-        *parts, last_part = (data[start : start + part_bytes] for start in range(0, len(data), part_bytes))
+        *parts, last_part = (data[start : start + MAX_PART_BYTES] for start in range(0, len(data), MAX_PART_BYTES))
+        if len(last_part) > max(MAX_TRANSACTION_BYTES - TRANSACTION_OVERHEAD_BYTES - serving_bytes, 1):
+            parts, last_part = [*parts, last_part[:-1]], last_part[-1:]
         for part_index, part in enumerate(parts):
             key = _get_entry_key(commit_number, part_index)
             await self._write({key: part, LAST_PART_KEY: key.encode()}, [], self.position, has_timeout)
