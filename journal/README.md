@@ -256,6 +256,8 @@ No program can decide these cases. Each entry has the argument.
 
 ## Fixed bugs
 
+- [A throttled bucket archive stops acknowledgments, starts and recoveries](bugs/archive-requests-not-retried.md)
+- [A removed key file, or a line break in a key, crashes every controller](bugs/archive-bad-credentials-crash-controllers.md)
 - [Three ensembles of 4,096 shards crash every leader](bugs/leader-transaction-limit-with-clock-ids.md)
 - [A restore misses an archive that the cluster wrote](bugs/restore-misses-an-archive.md)
 - [An upgraded cluster that is restored into a new bucket loses its prefix](bugs/restore-into-new-bucket-loses-prefix.md)

@@ -88,6 +88,9 @@ def check_s3_config(table_name: str, config: S3Config) -> list[str]:
     if names not in S3_CREDENTIAL_SOURCES:
         sources = "; or ".join(" and ".join(source) for source in S3_CREDENTIAL_SOURCES)
         raise InvalidInputError(f"[{table_name}] needs exactly one source of credentials: {sources}")
+    for name in (*names, "region"):
+        if not getattr(config, name).isprintable():
+            raise InvalidInputError(f"[{table_name}] {name} has a control character, such as a line break")
     if not config.bucket or "/" in config.bucket:
         raise InvalidInputError(f"[{table_name}] bucket: {config.bucket!r} is not a name; put a path in prefix")
     if not config.prefix.isprintable() or {".", ".."} & set(config.prefix.split("/")):

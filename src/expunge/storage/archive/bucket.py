@@ -10,14 +10,17 @@ from expunge.errors import NotFoundError, UnavailableError
 from expunge.storage.bucket.s3_client import delete_keys, translate_errors, watch_store
 from expunge.storage.bucket.s3_listing import list_directory_async
 
+# For each request, since an operation can have thousands. After this time the caller reports the outage, and repeats
+# the operation without a limit.
+RETRY_TIMEOUT_SECONDS = 5
+
 
 class BucketFiles:
     """Implements ArchiveFiles."""
 
     def __init__(self, config: S3Config, prefix: str) -> None:
-        # The callers retry, and report each failure meanwhile.
-        self._get_store = watch_store(config, prefix, retry_timeout_seconds=0)
-        self._get_root_store = watch_store(config, "", retry_timeout_seconds=0)
+        self._get_store = watch_store(config, prefix, retry_timeout_seconds=RETRY_TIMEOUT_SECONDS)
+        self._get_root_store = watch_store(config, "", retry_timeout_seconds=RETRY_TIMEOUT_SECONDS)
         self._prefix = prefix
 
     async def create_directory(self, directory: str) -> None:

@@ -7,7 +7,7 @@ from msgspec.structs import astuple, replace
 
 from expunge.config import S3_CREDENTIAL_SOURCES, Config, ProcessSettings, S3Config
 from expunge.data.tombstones.keys import compute_key_fingerprint
-from expunge.errors import UnavailableError
+from expunge.errors import InvalidInputError, UnavailableError
 from expunge.storage.archive.backends import ArchiveFiles, open_archive_files
 from expunge.storage.archive.ledger_archive import ArchiveRecord, IdRules, ShardLayout
 from expunge.storage.objects.interface import compute_digest
@@ -59,7 +59,10 @@ def open_files(settings: ProcessSettings, record: ArchiveRecord, old_layout: Sha
     key_fingerprint = compute_key_fingerprint(bytes.fromhex(settings.secrets.tombstone_key))
     digest = compute_digest(msgpack.encode((key_fingerprint, *(astuple(old_layout) if old_layout else ()))))
     location = _find_bucket(settings, record) if record.location.startswith(_BUCKET_SCHEME) else record.location
-    return _open_shared_files(location, f"ledger-{digest[:8].hex()}")
+    try:
+        return _open_shared_files(location, f"ledger-{digest[:8].hex()}")
+    except InvalidInputError as error:  # The bucket's `credentials_file` or `ca_file` is absent or invalid.
+        raise MissingKeysError(str(error)) from error
 
 
 def _find_bucket(settings: ProcessSettings, record: ArchiveRecord) -> S3Config:

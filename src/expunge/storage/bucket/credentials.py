@@ -12,10 +12,13 @@ from expunge.config import S3Config
 from expunge.errors import InvalidInputError
 from expunge.transport.watched_files import WatchedFiles
 
+# A request's header holds the key id. The tools that write such files often leave a line break after a value.
+_Key = Annotated[str, Meta(pattern=r"\A\s*[!-~][ -~]*\s*\Z")]
+
 
 class _AccessKey(Struct, frozen=True):
-    access_key_id: Annotated[str, Meta(min_length=1)]
-    secret_access_key: Annotated[str, Meta(min_length=1)]
+    access_key_id: _Key
+    secret_access_key: Annotated[str, Meta(pattern=r"\S")]
 
 
 class BucketFiles(NamedTuple):
@@ -36,11 +39,12 @@ def watch_bucket_files(config: S3Config) -> WatchedFiles[BucketFiles]:
 
 def _read_access_key(credentials_file: str) -> dict[str, str]:
     try:
-        return msgspec.structs.asdict(msgspec.json.decode(Path(credentials_file).read_bytes(), type=_AccessKey))
+        access_key = msgspec.json.decode(Path(credentials_file).read_bytes(), type=_AccessKey)
     except (OSError, msgspec.DecodeError) as error:
         raise InvalidInputError(
             f"the bucket's {credentials_file=} is no JSON object with access_key_id and secret_access_key: {error}"
         ) from None
+    return {name: value.strip() for name, value in msgspec.structs.asdict(access_key).items()}
 
 
 def _read_authorities(ca_file: str) -> bytes:

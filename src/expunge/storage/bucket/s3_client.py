@@ -153,6 +153,11 @@ def translate_errors() -> Iterator[None]:
         if error_code in ("NoSuchKey", "NoSuchVersion"):
             raise NotFoundError(message) from error
         raise S3Error(message, int(status_match[1]) if status_match else 0, error_code) from error
+    except BaseException as error:
+        # PyO3 exports neither class. The message may quote a credential.
+        if type(error).__name__ in ("RustPanic", "PanicException"):
+            raise S3Error("S3: the client panicked, as it does if a credential has a control character") from None
+        raise
 
 
 def _describe_connection_error(dump: str) -> str:
