@@ -256,6 +256,14 @@ No program can decide these cases. Each entry has the argument.
 
 ## Fixed bugs
 
+- [A Kafka message's validity depends on its neighbors](bugs/kafka-validity-depends-on-neighbors.md)
+- [A Kafka message for one record erases the whole user](bugs/kafka-record-message-erases-whole-user.md)
+- [Later erasures never arrive behind a slow batch or an unfinished search](bugs/kafka-later-erasures-never-arrive.md)
+- [A restore loses an erasure whose Kafka offset is committed](bugs/kafka-erasure-committed-before-archive.md)
+- [Erasures that the topic has deleted are skipped in silence](bugs/kafka-deleted-messages-skipped-silently.md)
+- [Dead letters that are too large as a batch end the consumer](bugs/kafka-dead-letters-too-large-as-batch.md)
+- [One flipped bit in a Kafka batch erases another user](bugs/kafka-corrupt-batch-erases-another-user.md)
+- [The consumer's alerts miss a dead letter and waiting erasures](bugs/kafka-alerts-miss-waiting-erasures.md)
 - [A throttled bucket archive stops acknowledgments, starts and recoveries](bugs/archive-requests-not-retried.md)
 - [A removed key file, or a line break in a key, crashes every controller](bugs/archive-bad-credentials-crash-controllers.md)
 - [Three ensembles of 4,096 shards crash every leader](bugs/leader-transaction-limit-with-clock-ids.md)

@@ -114,11 +114,20 @@ groups:
         annotations:
           summary: A record may have waited in Kafka for {{ $value | humanizeDuration }}.
 
+      # The counter misses a letter before the first scrape, and the time depends on the consumer's clock.
       - alert: ExpungeErasuresDeadLettered
-        expr: sum without (instance) (increase(expunge_consumer_messages_total{kind="erasures", result="invalid"}[15m])) > 0
+        expr: |
+          sum without (instance, result) (increase(expunge_consumer_messages_total{kind="erasures", result=~"invalid|unreadable"}[15m])) > 0
+          or max without (instance, result) (max_over_time(expunge_consumer_last_dead_letter_timestamp_seconds{kind="erasures"}[15m])) > time() - 900
         labels: { severity: critical }
         annotations:
-          summary: An erasure message was invalid, and has not been applied in full; read the dead-letter topic.
+          summary: An erasure message was invalid, damaged or deleted, and has not been applied in full; read the dead-letter topic.
+
+      - alert: ExpungeRecordsUnreadable
+        expr: max without (instance) (max_over_time(expunge_consumer_last_dead_letter_timestamp_seconds{kind="records", result="unreadable"}[15m])) > time() - 900
+        labels: { severity: warning }
+        annotations:
+          summary: The brokers have damaged or deleted record messages before they were read; read the dead-letter topic.
 
       - alert: ExpungeRecordsDeadLettered
         expr: |

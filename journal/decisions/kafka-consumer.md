@@ -15,7 +15,7 @@ One request in progress is enough, because a batch grows with the reply's time, 
 ## Decisions
 
 - **Offsets are stored after the reply, and librdkafka commits the stored ones.** It then also commits at a rebalance and at the end, and repeats a commit that failed. A member that has lost a partition can only commit offsets that are durable.
-- **An erasure counts as durable at `queued`.** In a wave an acknowledgment can take minutes, during which the erasures behind it would not even be received. The price is a rewind after the loss of every disk, which records need anyway.
+- **An erasure counts as durable once the ledger archive has it** ([bug](../bugs/kafka-erasure-committed-before-archive.md)). Later messages are read meanwhile ([bug](../bugs/kafka-later-erasures-never-arrive.md)).
 - **The gateway validates.** A copy of the rules in the consumer would lag behind the ensembles and the id pattern. A request that is refused as a whole is halved until one message remains.
 - **Nothing is added to a record.** The message's time would be a useful default for `created_at`, but it differs between a message and its copy in a mirror or a second attempt, and the two would then be two records.
 - **Messages of one second and one reference form one erasure.** One erasure for each message keeps each time exactly, but a wave of 500,000 would be 500,000 erasures for the leader, which takes minutes. One for each batch would move a
@@ -23,7 +23,7 @@ One request in progress is enough, because a batch grows with the reply's time, 
 - **A null `record_id` is invalid**, although null means absent elsewhere, since it would turn the erasure of a record into that of a user.
 - **The lag is read from the committed offsets**, by a second client that fetches the first uncommitted message of each partition. The age of the batch in progress misses a partition without an owner. A history of end offsets is lost
   in each restart, and takes a transaction's marker for a message. While the brokers do not answer, the value grows from the last measurement, so one alert covers that too.
-- **Any error of a read but the poll timeout ends the process.** After a corrupt batch, librdkafka may go on with the next one.
+- **Any error of a read but the poll timeout and a wrong checksum ends the process**, because librdkafka may go on with the next batch.
 
 ## Faults
 

@@ -586,6 +586,8 @@ class FeedPage(Message, frozen=True):
     ledger_head: LedgerHead
     # Every erasure through this sequence is purged, and has left the leader.
     finished_sequence: int
+    # The ledger archive has every entry through this sequence. 0 from a leader of release 0.8.0.
+    archived_sequence: int = 0
 
 
 class ReadFeed(Request[FeedPage], frozen=True):

@@ -8,11 +8,13 @@ import socket
 import time
 
 import pytest
+from confluent_kafka import KafkaError
 
 from benchmarks.harness.kafka import MockKafka, read_consumer_metrics, start_consumer
 from expunge.api import ItemResult
+from expunge.consumer.dead_letters import DeadLetterWriter
 from expunge.consumer.settings import ConsumerSettings, read_properties
-from expunge.consumer.topics import DeadLetterWriter, TopicReader
+from expunge.consumer.topics import TopicReader
 from expunge.errors import InvalidInputError
 from tests.support.fake_cluster import TOKEN, FakeServer, create_erasure_reply, create_error_reply, create_reply
 from tests.support.system import create_config
@@ -84,8 +86,8 @@ async def test_erasure_passes_records_that_wait_for_capacity_and_their_lag_is_re
 
     async def answer_request(request):
         if request.path == "/v1/erasures":
-            erasure = json.loads(create_erasure_reply("queued").body)
-            return create_reply({"erasure": erasure, "user_ids": [{"status": "accepted"}], "records": []}, 202)
+            erasure = json.loads(create_erasure_reply("acknowledged").body)
+            return create_reply({"erasure": erasure, "user_ids": [{"status": "accepted"}], "records": []})
         if not has_capacity:
             return create_error_reply(429, "overloaded", retry_after_seconds=1)
         items = [{"status": "accepted"}] * len(request.decode_body()["records"])
@@ -149,6 +151,30 @@ def test_message_that_is_too_large_for_the_dead_letter_topic_leaves_its_position
     assert dict(letters[b"1"].headers())["expunge-content-omitted"] == b"true"
 
 
+def test_letters_that_are_too_large_only_as_a_batch_keep_their_content(kafka):
+    class LimitedProducer:
+        """Refuses each flush of over 3 letters, as a broker refuses a whole batch."""
+
+        def __init__(self):
+            self.queued_letters, self.values = [], []
+
+        def produce(self, topic, value, key, headers, on_delivery):
+            self.queued_letters.append((value, on_delivery))
+
+        def flush(self, timeout_seconds):
+            letters, self.queued_letters = self.queued_letters, []
+            for value, on_delivery in letters:
+                on_delivery(KafkaError(KafkaError.MSG_SIZE_TOO_LARGE) if len(letters) > 3 else None, None)
+                self.values += [] if len(letters) > 3 else [value]
+
+    kafka.send_messages("records", values := [b"%d" % index for index in range(20)], partition=0)
+    settings = ConsumerSettings({"records": ("records",)}, "dead", "group", {"bootstrap.servers": kafka.brokers}, 1)
+    writer = DeadLetterWriter(settings)
+    writer._producer = producer = LimitedProducer()
+    writer.write_letters([(message, ItemResult("invalid", "malformed")) for message in kafka.read_messages("records")])
+    assert producer.values == values
+
+
 def test_missing_topic_is_named(kafka):
     settings = ConsumerSettings(
         {"erasures": ("erasures",)}, "absent", "group", {"bootstrap.servers": kafka.brokers}, 60
@@ -166,6 +192,7 @@ def test_missing_topic_is_named(kafka):
         ({"records": ("a",), "erasures": ("a",)}, {"bootstrap.servers": "b"}, "named once"),
         ({"records": ("a",)}, {}, "give --brokers"),
         ({"records": ("a",)}, {"bootstrap.servers": "b", "auto.offset.reset": "latest"}, "must not set auto.offset"),
+        ({"records": ("a",)}, {"bootstrap.servers": "b", "check.crcs": "false"}, "must not set check.crcs"),
     ],
 )
 def test_settings_that_could_lose_messages_are_refused(topics, properties, expected_message):

@@ -270,6 +270,20 @@ tests:
           - { labels: '{alertname="ExpungeRecordsDeadLettered"}', value: 1 }
           - { labels: '{alertname="ExpungeRecordsLagging"}', value: 1 }
 
+  - name: dead letters that precede a consumer's first scrape
+    interval: 1m
+    input_series:
+      - { series: 'expunge_consumer_messages_total{instance="a", kind="erasures", result="invalid"}', values: _ 1x29 }
+      - { series: 'expunge_consumer_last_dead_letter_timestamp_seconds{instance="a", kind="erasures", result="invalid"}', values: _ 50x29 }
+      - { series: 'expunge_consumer_last_dead_letter_timestamp_seconds{instance="a", kind="records", result="unreadable"}', values: _ 50x29 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 3m
+        exp_samples:
+          - { labels: '{alertname="ExpungeErasuresDeadLettered"}', value: 1 }
+          - { labels: '{alertname="ExpungeRecordsUnreadable"}', value: 1 }
+      - { expr: *firing, eval_time: 20m, exp_samples: [] }
+
   - name: a backup that is not repeated
     interval: 2m
     input_series:

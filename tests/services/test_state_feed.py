@@ -1,18 +1,22 @@
 """The erasure feed between a real control state machine and a reader, under random failovers and overflows."""
 
 import random
+from functools import partial
 
 import pytest
 
 from expunge.api import ErasureFeedPage
 from expunge.client.async_client import pair_with_cursors
 from expunge.control.erasure import tracker
+from expunge.control.erasure.archive_progress import ArchiveProgress
 from expunge.control.leader import feed_pages
 from expunge.data.tombstones.index import TombstoneIndex
 from expunge.data.tombstones.runs import create_run
 from expunge.errors import InvalidInputError, UnavailableError
-from expunge.formats import EPOCH_SHIFT, ERASURE_STATES
+from expunge.formats import EPOCH_SHIFT, ERASURE_ID_BYTES, ERASURE_STATES, ErasureStatus
+from expunge.privacy.bodies import ArchiveCheck
 from expunge.services.gateway import state_feed
+from expunge.services.gateway.archive_checks import check_archived_erasures
 from expunge.services.gateway.state_feed import StateFeed
 from tests.support.control import ControlDriver
 
@@ -170,3 +174,17 @@ async def test_damaged_or_foreign_cursor_is_refused():
     for text in (cursor[:-2], cursor[1:], cursor.swapcase(), foreign_page.cursor, "0", "latest", "é"):
         with pytest.raises(InvalidInputError, match="cursor must be"):
             await cluster.feed.read_page(text)
+
+
+async def test_archive_check_confirms_a_queued_erasure_only_once_a_shared_archive_has_its_entry():
+    cluster, archive, statuses = FeedCluster(), ArchiveProgress(), {}
+    cluster.driver.machine.archive = archive
+    first_id, second_id, acknowledged_id, lost_id = (f"{index:0{2 * ERASURE_ID_BYTES}}" for index in range(4))
+    cluster.finished_statuses = statuses
+    for sequence, erasure_id in enumerate([first_id, second_id, acknowledged_id], 1):
+        statuses[erasure_id] = ErasureStatus(erasure_id, sequence, 1, 0, acknowledged_at=1 if sequence == 3 else None)
+    check_erasures = partial(check_archived_erasures, cluster, cluster.fetch_statuses, [*statuses, lost_id])
+    archive.record_write(1, 0)
+    assert await check_erasures() == ArchiveCheck([first_id, acknowledged_id], [lost_id])
+    archive.is_shared = False
+    assert await check_erasures() == ArchiveCheck([acknowledged_id], [lost_id])

@@ -21,6 +21,7 @@ SERVICES_DIRECTORY = Path(expunge.services.__file__).parent
 INFERENCE_BODY = {"inputs": [{"name": "text", "shape": [1], "datatype": "BYTES", "data": ["word1"]}]}
 # By operation id. A route with a body fails the test until it has an example here.
 EXAMPLE_BODIES = {
+    "check_archive": {"erasure_ids": ["0" * 32]},
     "set_thresholds": {"thresholds": {"label": 0.7}},
     "enroll_worker": {"protocol_version": PROTOCOL_VERSION, "has_trainers": True},
     "create_ensemble": SECOND_CONFIG,

@@ -1,115 +1,154 @@
 """Makes the values of messages durable in the cluster. This module imports no Kafka client.
 
-The gateway validates the items, so a message obeys exactly the rules of a request. Nothing is added to a record, so a
-redelivered one is identical to the stored one, and collapses with it.
+A message's result does not depend on the others of its request. Nothing is added to a record, so a redelivered one is
+identical to the stored one, and collapses with it.
 """
 
 import asyncio
-import logging
-import time
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Sequence
-from datetime import UTC, datetime
+from collections.abc import Callable, Sequence
 from itertools import islice
-from typing import Annotated, NamedTuple, TypeVar
+from typing import TypeVar
 
 import msgspec
-from msgspec import Meta, Raw, Struct
+from msgspec import Raw
 
-from expunge.api import ACCEPTED_ITEM, ItemResult, normalize_reference
-from expunge.client.async_client import AsyncClient
-from expunge.client.failover import CertificateError
-from expunge.data.records.json_strings import decode_replacing_surrogates, has_repeated_key
-from expunge.errors import DamagedIdError, ExpungeError, ForbiddenError, InvalidInputError, UnauthorizedError
-
-logger = logging.getLogger(__name__)
+from expunge.api import ACCEPTED_ITEM, ItemResult
+from expunge.consumer.archive_watcher import ArchiveWatcher
+from expunge.consumer.client import ConsumerClient
+from expunge.consumer.messages import Erasure, Payload, decode_erasure, decode_record
+from expunge.consumer.retries import Results, Send, send_until_answered
+from expunge.data.records.rounded_ids import ROUNDED_COLUMN_REASON
+from expunge.errors import DamagedIdError, ExpungeError, InvalidInputError, UnavailableError
 
 Item = TypeVar("Item")
 
-RETRY_DELAY_SECONDS = 1
-_ABSENT, _NULL = Raw(), Raw(b"null")
+MAX_SEARCH_DELAY_SECONDS = 60
 
 
-class Payload(NamedTuple):
-    value: bytes | None
-    # The message's Unix time. None if it has none.
-    created_at: float | None
+class Sender:
+    """What the deliveries of one kind share."""
+
+    def __init__(self, client: ConsumerClient) -> None:
+        self.client = client
+        self.archive = ArchiveWatcher(client)
+        # Whether the last attempt of a submission found the cluster unavailable. That submission is being repeated.
+        self.is_cluster_unavailable = False
+
+    async def submit_messages(self, send: Send, indexes: list[int]) -> Results:
+        async def send_attempt(indexes: list[int]) -> list[ItemResult]:
+            try:
+                results = await send(indexes)
+            except ExpungeError as error:
+                self.is_cluster_unavailable = isinstance(error, UnavailableError)
+                raise
+            self.is_cluster_unavailable = False
+            return results
+
+        async def send_alone(index: int) -> None:
+            results.update(await send_until_answered(send_attempt, [index]))
+
+        results = await send_until_answered(send_attempt, indexes)
+        if len(indexes) > 1:
+            # The check for rounding compares the ids of a request, which here come from unrelated messages.
+            async with asyncio.TaskGroup() as tasks:
+                for index in [index for index, result in results.items() if result.reason == ROUNDED_COLUMN_REASON]:
+                    tasks.create_task(send_alone(index))
+        return results
 
 
-class ErasureMessage(Struct, forbid_unknown_fields=True):
-    """The body of `POST /v1/erasures`, or one `user_id` with an optional `record_id`."""
+class Delivery:
+    """Messages that share a request. This base class stands for those that have their `results` without one."""
 
-    user_id: Raw = _ABSENT
-    record_id: Raw = _ABSENT
-    user_ids: list[Raw] | None = None
-    records: list[Raw] | None = None
-    verbatim_ids: bool | None = None
-    requested_at: Annotated[datetime, Meta(tz=True)] | None = None
-    reference: str | None = None
+    def __init__(self, results: Results) -> None:
+        self.results = results
 
+    async def submit_messages(self) -> None:
+        """Give each message a result. The valid ones are then durable on the cluster's disks."""
 
-class _Erasure(NamedTuple):
-    user_ids: list[Raw]
-    records: list[Raw]
-    verbatim_ids: bool
-    requested_at: datetime | None
-    reference: str | None
-
-    def get_group_key(self) -> object:
-        """The messages of one key form one erasure, so a wave costs the leader few. It gets their earliest time."""
-        return self.verbatim_ids, self.reference, self.requested_at and int(self.requested_at.timestamp())
+    async def confirm_messages(self) -> None:
+        """Return once the messages' offsets may be committed. A result may become invalid meanwhile."""
 
 
-_RAW_DECODER = msgspec.json.Decoder(Raw)
-_ERASURE_DECODER = msgspec.json.Decoder(ErasureMessage)
+class RecordDelivery(Delivery):
+    def __init__(self, sender: Sender, records: dict[int, Raw]) -> None:
+        super().__init__(dict.fromkeys(records, ACCEPTED_ITEM))
+        self._sender, self._records = sender, records
+
+    async def submit_messages(self) -> None:
+        self.results = await self._sender.submit_messages(self._send_records, list(self._records))
+
+    async def _send_records(self, indexes: list[int]) -> list[ItemResult]:
+        return (await self._sender.client.ingest_items([self._records[index] for index in indexes])).items or []
 
 
-async def deliver_records(client: AsyncClient, payloads: Sequence[Payload]) -> list[ItemResult]:
-    """Return a result for each of `payloads`, once each valid one is durable."""
+class ErasureDelivery(Delivery):
+    """A message with an invalid item is invalid, although its valid items are erased."""
 
-    async def send_records(records: list[Raw]) -> list[ItemResult]:
-        return (await client.ingest_items(records)).items or []
+    def __init__(self, sender: Sender, erasures: dict[int, Erasure]) -> None:
+        super().__init__(dict.fromkeys(erasures, ACCEPTED_ITEM))
+        self._sender, self._erasures = sender, erasures
+        self._queued_erasure_ids: list[str] = []
+        # For each message that needs a search for damaged ids: the id of its erasure, and its accepted users.
+        self._searches: dict[int, tuple[str, list[Raw]]] = {}
 
-    results, records = _decode_payloads(payloads, lambda payload: _decode_value(payload, _RAW_DECODER))
-    results.update(zip(records, await _send_items(send_records, list(records.values())), strict=True))
-    return [results[index] for index in range(len(payloads))]
+    async def submit_messages(self) -> None:
+        self._queued_erasure_ids, self._searches = [], {}
+        self.results = await self._sender.submit_messages(self._send_erasures, list(self._erasures))
 
+    async def confirm_messages(self) -> None:
+        """A restore or a rollback loses an erasure that the ledger archive lacks, which is then submitted again."""
+        while not all(await asyncio.gather(*map(self._sender.archive.wait_for_erasure, self._queued_erasure_ids))):
+            await self.submit_messages()
+        results = await send_until_answered(self._search_damaged_ids, list(self._searches), MAX_SEARCH_DELAY_SECONDS)
+        self.results = self.results | {index: item for index, item in results.items() if item.status == "invalid"}
 
-async def deliver_erasures(client: AsyncClient, payloads: Sequence[Payload]) -> list[ItemResult]:
-    """Like `deliver_records`. A message with an invalid item is invalid, although its valid items are erased."""
-
-    async def send_erasures(group: list[_Erasure]) -> list[ItemResult]:
-        items = await client.erase_items(
+    async def _send_erasures(self, indexes: list[int]) -> list[ItemResult]:
+        group = [self._erasures[index] for index in indexes]
+        reply, needs_search = await self._sender.client.submit_items(
             [user_id for erasure in group for user_id in erasure.user_ids],
             [record for erasure in group for record in erasure.records],
-            wait="queued",
             requested_at=min(filter(None, (erasure.requested_at for erasure in group)), default=None),
             verbatim_ids=group[0].verbatim_ids,
             reference=group[0].reference,
         )
-        user_results, record_results = iter(items.user_ids), iter(items.records)
-        return [
-            _merge_results([*islice(user_results, len(item.user_ids)), *islice(record_results, len(item.records))])
-            for item in group
-        ]
+        # An acknowledged erasure is in the archive.
+        if reply.erasure and reply.erasure.state == "queued":
+            self._queued_erasure_ids.append(reply.erasure.id)
+        all_user_results, all_record_results, results = iter(reply.user_ids), iter(reply.records), []
+        for index, erasure in zip(indexes, group, strict=True):
+            user_results = list(islice(all_user_results, len(erasure.user_ids)))
+            results.append(_merge_results([*user_results, *islice(all_record_results, len(erasure.records))]))
+            if reply.erasure and needs_search:
+                items = zip(erasure.user_ids, user_results, strict=True)
+                if user_ids := [user_id for user_id, result in items if result.status == "accepted"]:
+                    self._searches[index] = reply.erasure.id, user_ids
+        return results
 
-    async def deliver_group(indexes: list[int]) -> None:
-        group_results = await _send_items(send_erasures, [erasures[index] for index in indexes])
-        results.update(zip(indexes, group_results, strict=True))
+    async def _search_damaged_ids(self, indexes: list[int]) -> list[ItemResult]:
+        user_ids = [msgspec.json.decode(user_id) for index in indexes for user_id in self._searches[index][1]]
+        if damaged_ids := await self._sender.client.find_damaged_ids(user_ids):
+            record_count = sum(item.record_count for item in damaged_ids)
+            raise DamagedIdError.from_record_count(self._searches[indexes[0]][0], record_count)
+        return [ACCEPTED_ITEM] * len(indexes)
 
-    results, erasures = _decode_payloads(payloads, _decode_erasure)
-    groups = defaultdict(list)
+
+def create_record_deliveries(sender: Sender, payloads: Sequence[Payload]) -> list[Delivery]:
+    """Each index of `payloads` is a key of exactly one delivery's `results`."""
+    results, records = _decode_payloads(payloads, decode_record)
+    return [Delivery(results), RecordDelivery(sender, records)]
+
+
+def create_erasure_deliveries(sender: Sender, payloads: Sequence[Payload]) -> list[Delivery]:
+    """Like `create_record_deliveries`."""
+    results, erasures = _decode_payloads(payloads, decode_erasure)
+    groups: defaultdict[object, dict[int, Erasure]] = defaultdict(dict)
     for index, erasure in erasures.items():
-        groups[erasure.get_group_key()].append(index)
-    async with asyncio.TaskGroup() as tasks:
-        for indexes in groups.values():
-            tasks.create_task(deliver_group(indexes))
-    return [results[index] for index in range(len(payloads))]
+        groups[erasure.get_group_key()][index] = erasure
+    return [Delivery(results), *(ErasureDelivery(sender, group) for group in groups.values())]
 
 
-def _decode_payloads(
-    payloads: Sequence[Payload], decode: Callable[[Payload], Item]
-) -> tuple[dict[int, ItemResult], dict[int, Item]]:
+def _decode_payloads(payloads: Sequence[Payload], decode: Callable[[Payload], Item]) -> tuple[Results, dict[int, Item]]:
     """Return the results of the invalid payloads and the items of the others, both by index."""
     results, items = {}, {}
     for index, payload in enumerate(payloads):
@@ -120,31 +159,6 @@ def _decode_payloads(
     return results, items
 
 
-def _decode_value(payload: Payload, decoder: "msgspec.json.Decoder[Item]") -> Item:
-    if payload.value is None:
-        raise InvalidInputError("the message has no value; a deletion must be a JSON object on the erasures topic")
-    return decode_replacing_surrogates(decoder.decode, payload.value)
-
-
-def _decode_erasure(payload: Payload) -> _Erasure:
-    message = _decode_value(payload, _ERASURE_DECODER)
-    if has_repeated_key((payload.value or b"").decode("utf-8-sig", "replace")):
-        raise InvalidInputError("an object repeats a key; give all values of a list under one key")
-    user_ids, records = message.user_ids or [], message.records or []
-    # A null record_id beside a user_id is invalid. It may be a lost value, and a user's erasure cannot be undone.
-    if message.record_id != _ABSENT and not (message.record_id == _NULL and message.user_id in (_ABSENT, _NULL)):
-        records.append(Raw(msgspec.json.encode({"user_id": message.user_id or _NULL, "record_id": message.record_id})))
-    elif message.user_id not in (_ABSENT, _NULL):
-        user_ids.append(message.user_id)
-    if not user_ids and not records:
-        raise InvalidInputError("the message has no user_id, user_ids or records")
-    requested_at = message.requested_at
-    if requested_at is None and payload.created_at is not None:
-        # A producer's wrong clock must not make its erasure invalid.
-        requested_at = datetime.fromtimestamp(min(max(payload.created_at, 0), time.time()), UTC)
-    return _Erasure(user_ids, records, bool(message.verbatim_ids), requested_at, normalize_reference(message.reference))
-
-
 def _merge_results(results: list[ItemResult]) -> ItemResult:
     if not (invalid_results := [result for result in results if result.status == "invalid"]):
         return ACCEPTED_ITEM
@@ -153,23 +167,3 @@ def _merge_results(results: list[ItemResult]) -> ItemResult:
         return first
     summary = f"{len(invalid_results)} of {len(results)} items are invalid, and the others are erased"
     return ItemResult("invalid", f"{summary}; the first has index {results.index(first)}: {first.reason}", first.field)
-
-
-async def _send_items(send: Callable[[list[Item]], Awaitable[list[ItemResult]]], items: list[Item]) -> list[ItemResult]:
-    """Retry until the cluster answers. A request that is refused as a whole is halved until the cause is alone."""
-    while items:
-        try:
-            return await send(items)
-        except (UnauthorizedError, ForbiddenError):
-            raise
-        except (InvalidInputError, DamagedIdError) as error:
-            if isinstance(error.__cause__, CertificateError):  # The request was not sent.
-                raise
-            if len(items) == 1:
-                return [ItemResult("invalid", str(error))]
-            middle_index = len(items) // 2
-            return await _send_items(send, items[:middle_index]) + await _send_items(send, items[middle_index:])
-        except ExpungeError as error:
-            logger.warning("retrying %d messages: %s", len(items), error)
-            await asyncio.sleep(RETRY_DELAY_SECONDS)
-    return []

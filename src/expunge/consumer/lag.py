@@ -3,6 +3,7 @@
 import logging
 import threading
 import time
+from collections import defaultdict, deque
 from typing import NamedTuple
 
 from confluent_kafka import Consumer, KafkaError, KafkaException, TopicPartition
@@ -18,12 +19,14 @@ CHECK_TIMEOUT_SECONDS = 10
 # The probe joins no group and commits nothing. It needs only the first message of each partition.
 _PROBE_PROPERTIES = {
     "enable.auto.commit": "false",
-    "enable.partition.eof": "true",
     "queued.min.messages": 1,
     "max.partition.fetch.bytes": 1024,
     "fetch.wait.max.ms": 10,
     "fetch.queue.backoff.ms": 10,
 }
+
+
+_PartitionKey = tuple[str | None, int | None]
 
 
 class Lag(NamedTuple):
@@ -39,6 +42,8 @@ class LagProbe:
         with translate_kafka_errors("create a Kafka consumer"):
             self._consumer = Consumer(settings.create_consumer_config(kind) | _PROBE_PROPERTIES)
         self.lag = Lag(time.time(), 0)
+        # For each partition with uncommitted messages: each end offset, and the Unix time at which it was first seen.
+        self._end_offset_times: defaultdict[_PartitionKey, deque[tuple[int, float]]] = defaultdict(deque)
 
     def get_lag_seconds(self) -> float:
         """It also grows while the brokers do not answer, since a message may then be waiting."""
@@ -60,7 +65,7 @@ class LagProbe:
 
     def measure_lag(self, stop: threading.Event) -> Lag:
         consumer, committed_until, message_count = self._consumer, time.time(), 0
-        pending_partitions: dict[tuple[str | None, int | None], TopicPartition] = {
+        pending_partitions: dict[_PartitionKey, TopicPartition] = {
             (topic, index): TopicPartition(topic, index)
             for topic in self._topics
             for index in list_partitions(consumer, topic, CHECK_TIMEOUT_SECONDS)
@@ -75,12 +80,25 @@ class LagProbe:
                     continue
                 if (error := message.error()) and error.code() != KafkaError._PARTITION_EOF:
                     raise KafkaException(error)
-                if partition := pending_partitions.pop((message.topic(), message.partition()), None):
-                    if not error:
-                        committed_until = min(committed_until, get_message_time(message) or committed_until)
+                if partition := pending_partitions.pop(key := (message.topic(), message.partition()), None):
+                    if error:
+                        self._end_offset_times.pop(key, None)
+                    else:
+                        offset = message.offset() or 0
                         _, end_offset = consumer.get_watermark_offsets(partition, cached=True)
-                        message_count += end_offset - (message.offset() or 0)
+                        seen_time = self._record_end_offset(key, offset, end_offset)
+                        committed_until = min(committed_until, get_message_time(message) or seen_time, seen_time)
+                        message_count += end_offset - offset
                     consumer.incremental_unassign([partition])
         finally:
             consumer.incremental_unassign(list(pending_partitions.values()))
         return Lag(committed_until, message_count)
+
+    def _record_end_offset(self, key: _PartitionKey, offset: int, end_offset: int) -> float:
+        """Return when this probe first saw that `offset` exists, which no producer's clock can move to the future."""
+        history = self._end_offset_times[key]
+        while history and history[0][0] <= offset:
+            history.popleft()
+        if not history or end_offset > history[-1][0]:
+            history.append((end_offset, time.time()))
+        return history[0][1]

@@ -1,48 +1,31 @@
-"""The consumer's loop: read a batch, make it durable, and only then let its offsets be committed.
+"""Runs the consumer's pipelines, and serves their metrics.
 
-A crash or a rebalance therefore repeats messages, and never skips one. Records and erasures each have their own Kafka
-clients, thread and loop, so an erasure waits for no record.
+An offset is committed only once its message is durable, so a crash or a rebalance repeats messages, and never skips
+one. Records and erasures each have their own Kafka clients, threads and pipeline, so an erasure waits for no record.
 """
 
 import asyncio
 import contextlib
-import logging
 import threading
-from collections import Counter
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 import prometheus_client
 
-from expunge.client.async_client import AsyncClient
-from expunge.consumer.delivery import Payload, deliver_erasures, deliver_records
+from expunge.consumer.client import ConsumerClient
 from expunge.consumer.lag import LagProbe
+from expunge.consumer.metrics import MessageMetrics
+from expunge.consumer.pipeline import Pipeline
 from expunge.consumer.settings import ConsumerSettings, MessageKind
-from expunge.consumer.topics import DeadLetterWriter, TopicReader, describe_position, get_message_time
 from expunge.errors import InvalidInputError
-
-logger = logging.getLogger(__name__)
-
-_DELIVERY_FUNCTIONS = {"records": deliver_records, "erasures": deliver_erasures}
-_RESULTS = {"records": ("accepted", "suppressed", "expired", "invalid"), "erasures": ("accepted", "invalid")}
 
 
 class TopicConsumer:
-    def __init__(self, settings: ConsumerSettings, client: AsyncClient) -> None:
+    def __init__(self, settings: ConsumerSettings, client: ConsumerClient) -> None:
         self._settings = settings
         self._client = client
         self._registry = prometheus_client.CollectorRegistry()
-        self._message_counter = prometheus_client.Counter(
-            "expunge_consumer_messages",
-            "Messages that are durable in the cluster or, if invalid, in the dead-letter topic. Repeats count again.",
-            ["kind", "result"],
-            registry=self._registry,
-        )
-        # An alert on an increase needs the series before its first message.
-        for kind in settings.topics:
-            for result in _RESULTS[kind]:
-                self._message_counter.labels(kind, result)
+        self._metrics = MessageMetrics(settings.topics, self._registry)
 
     @contextlib.contextmanager
     def serve_metrics(self, host: str, port: int) -> Iterator[None]:
@@ -82,23 +65,4 @@ class TopicConsumer:
             raise error from None
 
     async def _consume_kind(self, kind: MessageKind, has_joined: asyncio.Barrier) -> None:
-        dead_letters, reader = DeadLetterWriter(self._settings), TopicReader(self._settings, kind)
-        with ThreadPoolExecutor(1, kind) as executor:
-            run_in_thread = partial(asyncio.get_running_loop().run_in_executor, executor)
-            try:
-                await run_in_thread(reader.join_group)
-                await has_joined.wait()
-                while True:
-                    messages = await run_in_thread(reader.read_batch)
-                    payloads = [Payload(message.value(), get_message_time(message)) for message in messages]
-                    results = await _DELIVERY_FUNCTIONS[kind](self._client, payloads)
-                    if letters := [item for item in zip(messages, results, strict=True) if item[1].status == "invalid"]:
-                        await run_in_thread(dead_letters.write_letters, letters)
-                        logger.warning(
-                            "dead-lettered %d %s from %s", len(letters), kind, describe_position(letters[0][0])
-                        )
-                    reader.store_offsets(messages)
-                    for result, count in Counter(result.status for result in results).items():
-                        self._message_counter.labels(kind, result).inc(count)
-            finally:
-                await run_in_thread(reader.close)
+        await Pipeline(self._settings, kind, self._client, self._metrics).consume_messages(has_joined)

@@ -14,13 +14,17 @@ _CONSUMER_PROPERTIES = {
     "enable.auto.commit": "true",
     "enable.auto.offset.store": "false",
     "auto.offset.reset": "earliest",
-    "enable.partition.eof": "false",
+    # It shows that messages were deleted even if none follows them.
+    "enable.partition.eof": "true",
+    # A broker sends what its disk holds, and one flipped bit would erase another user.
+    "check.crcs": "true",
 }
 _PRODUCER_PROPERTIES = {"acks": "all", "enable.idempotence": "true"}
 _RESERVED_NAMES = {*_CONSUMER_PROPERTIES, *_PRODUCER_PROPERTIES, "group.id", "request.required.acks"}
 # Both are shorter than librdkafka's 45 s and 300 s, because a partition without a consumer uses up the deadline.
 _SESSION_TIMEOUT_MILLISECONDS = 10_000
-_MAX_POLL_INTERVAL_MILLISECONDS = 60_000
+# A member stops polling once a request has timed out, after 15 s by default, so it loses its partitions after 60 s.
+_MAX_POLL_INTERVAL_MILLISECONDS = 45_000
 # librdkafka warns about each property of the other type of client.
 _WARNING_LOG_LEVEL, _ERROR_LOG_LEVEL = 4, 3
 
@@ -44,7 +48,9 @@ class ConsumerSettings:
             raise InvalidInputError(f"each topic must be named once, the dead-letter topic included: {names}")
         if not self.properties.get("bootstrap.servers"):
             raise InvalidInputError("give --brokers, or bootstrap.servers in the file of --kafka-config")
-        if reserved_names := sorted(_RESERVED_NAMES.intersection(self.properties)):
+        # The configuration of release 0.8.0 could enable the checksums.
+        names = [name for name, value in self.properties.items() if (name, value.lower()) != ("check.crcs", "true")]
+        if reserved_names := sorted(_RESERVED_NAMES.intersection(names)):
             raise InvalidInputError(f"--kafka-config must not set {', '.join(reserved_names)}: the consumer does")
 
     def create_consumer_config(self, kind: MessageKind) -> dict[str, str | int]:
@@ -52,11 +58,17 @@ class ConsumerSettings:
         defaults: dict[str, str | int] = {
             "auto.commit.interval.ms": 1000,
             "max.poll.interval.ms": _MAX_POLL_INTERVAL_MILLISECONDS,
+            # Each message of a corrupt batch takes one fetch, which may wait for that of an idle partition.
+            "fetch.wait.max.ms": 100,
             "log_level": _WARNING_LOG_LEVEL,
         }
         if self.properties.get("group.protocol") != "consumer":  # With that protocol, the brokers set it.
             defaults["session.timeout.ms"] = _SESSION_TIMEOUT_MILLISECONDS
         return {**defaults, **self.properties, **_CONSUMER_PROPERTIES, "group.id": f"{self.group}-{kind}"}
+
+    def get_max_poll_interval_seconds(self) -> float:
+        text = self.properties.get("max.poll.interval.ms", "")
+        return (int(text) if text.isdecimal() else _MAX_POLL_INTERVAL_MILLISECONDS) / 1000
 
     def create_producer_config(self) -> dict[str, str | int]:
         return {"log_level": _ERROR_LOG_LEVEL, **self.properties, **_PRODUCER_PROPERTIES}

@@ -1,27 +1,45 @@
-"""The Kafka clients that read the topics and write the dead letters. Every method blocks."""
+"""The Kafka client that reads the topics. Every method blocks, and one thread calls all.
+
+Each offset of a partition becomes part of an item, unless it never held a message for a consumer, like the marker of a
+transaction. A committed offset passes only finished items.
+"""
 
 import contextlib
 import logging
 import time
-from collections.abc import Iterator, Sequence
-from functools import partial
-from typing import cast
+from collections.abc import Iterable, Iterator
+from typing import NamedTuple, cast
 
-from confluent_kafka import TIMESTAMP_NOT_AVAILABLE, Consumer, KafkaError, KafkaException, Message, Producer
+from confluent_kafka import TIMESTAMP_NOT_AVAILABLE, Consumer, KafkaError, KafkaException, Message, TopicPartition
 
-from expunge.api import MAX_INGEST_RECORDS, ItemResult
 from expunge.client.bodies import INGEST_CHUNK_BYTES
+from expunge.consumer.offsets import PartitionProgress, Position
 from expunge.consumer.settings import ConsumerSettings, MessageKind
 from expunge.errors import InvalidInputError, UnavailableError
 
 logger = logging.getLogger(__name__)
 
-_Headers = list[tuple[str, str | bytes | None]]
-
 # A batch is complete this long after its first message, and a read without any message ends after as long.
 BATCH_SECONDS = 0.1
-DEAD_LETTER_TIMEOUT_SECONDS = 30
-MAX_REASON_LENGTH = 1000
+COMMITTED_OFFSET_TIMEOUT_SECONDS = 5
+CORRUPT_BATCH_REASON = "the message is in a record batch whose checksum is wrong, so its content is unknown"
+
+
+class UnreadableRange(NamedTuple):
+    """Messages from `offset` on that the brokers have deleted or damaged."""
+
+    topic: str
+    partition: int
+    offset: int
+    message_count: int
+    reason: str
+
+
+class ReadItem(NamedTuple):
+    source: Message | UnreadableRange
+    byte_count: int
+    progress: PartitionProgress
+    key: int
 
 
 @contextlib.contextmanager
@@ -39,8 +57,16 @@ def get_message_time(message: Message) -> float | None:
     return None if timestamp_type == TIMESTAMP_NOT_AVAILABLE or milliseconds < 0 else milliseconds / 1000
 
 
-def describe_position(message: Message) -> str:
-    return f"offset {message.offset()} of partition {message.partition()} of {message.topic()}"
+def get_location(source: Message | UnreadableRange) -> tuple[str, int, int]:
+    """Return the topic, the partition and the offset."""
+    if isinstance(source, UnreadableRange):
+        return source.topic, source.partition, source.offset
+    return cast(tuple[str, int, int], (source.topic(), source.partition(), source.offset()))
+
+
+def describe_position(source: Message | UnreadableRange) -> str:
+    topic, partition, offset = get_location(source)
+    return f"offset {offset} of partition {partition} of {topic}"
 
 
 def list_partitions(consumer: Consumer, topic: str, timeout_seconds: float) -> list[int]:
@@ -51,6 +77,10 @@ def list_partitions(consumer: Consumer, topic: str, timeout_seconds: float) -> l
     return list(metadata.partitions)
 
 
+def _is_checksum_error(error: KafkaError) -> bool:
+    return error.code() == KafkaError._BAD_MSG and "failed CRC32" in error.str()
+
+
 class TopicReader:
     """One member of the group of `kind`."""
 
@@ -58,96 +88,119 @@ class TopicReader:
         self._settings, self._kind = settings, kind
         with translate_kafka_errors("create a Kafka consumer"):
             self._consumer = Consumer(settings.create_consumer_config(kind))
+        # Of the assigned partitions that have had an event.
+        self._progress: dict[tuple[str, int], PartitionProgress] = {}
+        # The first event of a partition, while the brokers do not tell its committed offset.
+        self._deferred_event: Message | None = None
 
     def join_group(self) -> None:
         topics = list(self._settings.topics[self._kind])
         for topic in (*topics, self._settings.dead_letter_topic):
             list_partitions(self._consumer, topic, self._settings.timeout_seconds)
         self._consumer.subscribe(
-            topics, on_assign=lambda _, partitions: logger.info("%s: got %d partitions", self._kind, len(partitions))
+            topics,
+            on_assign=lambda _, partitions: logger.info("%s: got %d partitions", self._kind, len(partitions)),
+            on_revoke=self._forget_partitions,
         )
 
-    def read_batch(self) -> list[Message]:
-        messages: list[Message] = []
-        byte_count, deadline = 0, time.monotonic() + BATCH_SECONDS
-        while len(messages) < MAX_INGEST_RECORDS and byte_count < INGEST_CHUNK_BYTES:
-            with translate_kafka_errors(f"read the {self._kind}"):
-                if (message := self._consumer.poll(max(deadline - time.monotonic(), 0))) is None:
-                    break
-                if error := message.error():
-                    # After any other error, such as that of a corrupt batch, librdkafka may have skipped messages.
-                    if error.code() != KafkaError._MAX_POLL_EXCEEDED:
-                        raise KafkaException(error)
-                    continue
-            if not messages:
-                deadline = time.monotonic() + BATCH_SECONDS
-            messages.append(message)
-            byte_count += len(message)
-        return messages
+    def _forget_partitions(self, _: Consumer, partitions: list[TopicPartition]) -> None:
+        """Their next owner repeats the unfinished items, which then no longer move an offset."""
+        for item in partitions:
+            self._progress.pop((item.topic, item.partition), None)
 
-    def store_offsets(self, messages: Sequence[Message]) -> None:
-        """Let the offsets after `messages` be committed. Call this only when they and all earlier ones are durable."""
-        for message in {(message.topic(), message.partition()): message for message in messages}.values():
-            try:
-                self._consumer.store_offsets(message)
-            except KafkaException as error:  # The partition has moved, and its next owner repeats the messages.
-                logger.info("cannot commit %s: %s", describe_position(message), error.args[0].str())
+    def read_batch(self, max_item_count: int) -> list[ReadItem]:
+        items: list[ReadItem] = []
+        byte_count, deadline = 0, time.monotonic() + BATCH_SECONDS
+        with translate_kafka_errors(f"read the {self._kind}"):
+            while len(items) < max_item_count and byte_count < INGEST_CHUNK_BYTES:
+                event, self._deferred_event = self._deferred_event, None
+                if event is None and (event := self._consumer.poll(max(deadline - time.monotonic(), 0))) is None:
+                    break
+                was_empty = not items
+                self._handle_event(event, items)
+                if was_empty and items:
+                    deadline = time.monotonic() + BATCH_SECONDS
+                # A corrupt batch yields one event for each fetch, which must not prolong the read.
+                if self._deferred_event is not None or (event.error() and time.monotonic() > deadline):
+                    break
+                byte_count += len(event)
+        return items
+
+    def _handle_event(self, event: Message, items: list[ReadItem]) -> None:
+        """Append to `items` what a message, the end of a partition or a corrupt batch shows."""
+        if error := event.error():
+            if error.code() == KafkaError._MAX_POLL_EXCEEDED:
+                return
+            # After any other error, librdkafka may have skipped messages.
+            if error.code() != KafkaError._PARTITION_EOF and not _is_checksum_error(error):
+                raise KafkaException(error)
+        topic, partition, offset = get_location(event)
+        progress = self._progress.get((topic, partition)) or self._load_progress(topic, partition, offset)
+        if progress is None:
+            self._deferred_event = event
+        elif error and _is_checksum_error(error):
+            self._move_position(progress, max(offset, progress.position.offset), items)
+            self._pass_corrupt_message(progress, offset, items)
+        else:
+            if offset != progress.position.offset:
+                self._move_position(progress, offset, items)
+            if not error:
+                leader_epoch = event.leader_epoch()
+                key = progress.add_item(Position(offset + 1, -1 if leader_epoch is None else leader_epoch))
+                items.append(ReadItem(event, len(event), progress, key))
+
+    def _load_progress(self, topic: str, partition: int, first_offset: int) -> PartitionProgress | None:
+        """Start at the committed offset, from which messages may have been deleted. A new group has none."""
+        try:
+            [item] = self._consumer.committed([TopicPartition(topic, partition)], COMMITTED_OFFSET_TIMEOUT_SECONDS)
+            if item.error:
+                raise KafkaException(item.error)
+        except KafkaException as error:
+            logger.warning("cannot read the offset of partition %d of %s: %s", partition, topic, error.args[0].str())
+            time.sleep(BATCH_SECONDS)
+            return None
+        progress = PartitionProgress(topic, partition, item.offset if item.offset >= 0 else first_offset)
+        self._progress[topic, partition] = progress
+        return progress
+
+    def _move_position(self, progress: PartitionProgress, offset: int, items: list[ReadItem]) -> None:
+        """A gap below the start of the log was deleted. Any other is a marker, or an aborted or compacted message."""
+        topic, partition, start_offset = progress.topic, progress.partition, progress.position.offset
+        log_start_offset, _ = self._consumer.get_watermark_offsets(TopicPartition(topic, partition), cached=True)
+        if (count := min(log_start_offset, offset) - start_offset) > 0:
+            reason = f"the brokers deleted {count} messages from this offset on before they were read"
+            self._add_range(progress, UnreadableRange(topic, partition, start_offset, count, reason), items)
+        if progress.position.offset != offset:
+            progress.position = Position(offset)
+
+    def _pass_corrupt_message(self, progress: PartitionProgress, batch_offset: int, items: list[ReadItem]) -> None:
+        """Fetch the batch once more, since the network may have damaged it. Then pass one offset with each fetch.
+
+        librdkafka does not tell where the batch ends, and may skip valid messages behind it.
+        """
+        topic, partition = progress.topic, progress.partition
+        if progress.corrupt_offset == batch_offset:
+            source = UnreadableRange(topic, partition, progress.position.offset, 1, CORRUPT_BATCH_REASON)
+            self._add_range(progress, source, items)
+        progress.corrupt_offset = batch_offset
+        self._consumer.seek(TopicPartition(topic, partition, progress.position.offset))
+
+    def _add_range(self, progress: PartitionProgress, source: UnreadableRange, items: list[ReadItem]) -> None:
+        items.append(ReadItem(source, 0, progress, progress.add_item(Position(source.offset + source.message_count))))
+
+    def store_offsets(self, finished_items: Iterable[ReadItem]) -> None:
+        """Let each partition's offset be committed up to its first unfinished item."""
+        for item in finished_items:
+            item.progress.finish_item(item.key)
+        for (topic, partition), progress in self._progress.items():
+            if (position := progress.get_committable_position()) != progress.stored_position:
+                progress.stored_position = position
+                offset = TopicPartition(topic, partition, position.offset, leader_epoch=position.leader_epoch)
+                try:
+                    self._consumer.store_offsets(offsets=[offset])
+                except KafkaException as error:  # The partition has moved, and its next owner repeats the messages.
+                    logger.info("cannot commit partition %d of %s: %s", partition, topic, error.args[0].str())
 
     def close(self) -> None:
         """Commit the stored offsets, and leave the group."""
         self._consumer.close()
-
-
-class DeadLetterWriter:
-    """A dead letter has the key, the value and the headers of its message. Neither they nor a reason are logged."""
-
-    def __init__(self, settings: ConsumerSettings) -> None:
-        self._topic = settings.dead_letter_topic
-        with translate_kafka_errors("create a Kafka producer"):
-            self._producer = Producer(settings.create_producer_config())
-
-    def write_letters(self, letters: Sequence[tuple[Message, ItemResult]]) -> None:
-        """Return once the brokers have every letter, or raise UnavailableError."""
-        with translate_kafka_errors(f"write to the dead-letter topic {self._topic}"):
-            # The position of a message that is too large for the topic still lets an operator find it.
-            if oversized_letters := self._produce_letters(letters, includes_content=True):
-                self._produce_letters(oversized_letters, includes_content=False)
-
-    def _produce_letters(
-        self, letters: Sequence[tuple[Message, ItemResult]], *, includes_content: bool
-    ) -> list[tuple[Message, ItemResult]]:
-        """Return the letters that are too large."""
-        errors: dict[int, KafkaError | None] = {}
-        for index, (message, result) in enumerate(letters):
-            key, value = (message.key(), message.value()) if includes_content else (None, None)
-            headers = _create_headers(message, result, includes_content)
-            try:
-                callback = partial(_record_error, errors, index)
-                self._producer.produce(self._topic, value, key, headers=headers, on_delivery=callback)
-            except KafkaException as exception:
-                errors[index] = exception.args[0]
-        if self._producer.flush(DEAD_LETTER_TIMEOUT_SECONDS):
-            raise KafkaException(KafkaError(KafkaError._MSG_TIMED_OUT))
-        for error in filter(None, errors.values()):
-            if not includes_content or error.code() != KafkaError.MSG_SIZE_TOO_LARGE:
-                raise KafkaException(error)
-        return [letter for index, letter in enumerate(letters) if errors[index]]
-
-
-def _record_error(errors: dict[int, KafkaError | None], index: int, error: KafkaError | None, _: Message) -> None:
-    errors[index] = error
-
-
-def _create_headers(message: Message, result: ItemResult, includes_content: bool) -> _Headers:
-    fields = {
-        "expunge-reason": (result.reason or "")[:MAX_REASON_LENGTH],
-        "expunge-field": result.field and result.field[:MAX_REASON_LENGTH],
-        "expunge-topic": message.topic(),
-        "expunge-partition": message.partition(),
-        "expunge-offset": message.offset(),
-        "expunge-timestamp": message.timestamp()[1],
-        "expunge-content-omitted": None if includes_content else "true",
-    }
-    original_headers = cast(_Headers, message.headers() or []) if includes_content else []
-    headers = [item for item in original_headers if item[0] not in fields]
-    return [*headers, *((name, str(value)) for name, value in fields.items() if value is not None)]

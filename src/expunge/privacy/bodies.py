@@ -14,6 +14,7 @@ from expunge.formats import ErasureState
 RECEIPT_FORMAT_VERSIONS = (1, 2, 3, 4, 5, 6)
 # In one request for the receipts of a list of users. The reply has about 1.4 kB for each.
 MAX_RECEIPT_USERS = 20_000
+MAX_ARCHIVE_CHECK_IDS = 1000
 
 # What an erasure names, as far as a receipt shows it. "user" and "records" occur in the receipt of one user.
 ErasureScope = Literal["user", "records", "request"]
@@ -133,6 +134,19 @@ class DamagedId(Struct, frozen=True):
 
 class DamagedIdList(Struct, frozen=True):
     damaged_ids: list[DamagedId]
+
+
+class ErasureIdList(StrictBody, frozen=True):
+    erasure_ids: Annotated[list[str], Meta(max_length=MAX_ARCHIVE_CHECK_IDS)]
+
+
+class ArchiveCheck(Struct, frozen=True):
+    """The other erasures of the request are queued, and the ledger archive does not have them yet."""
+
+    # These survive a restore or a rollback of every disk.
+    archived_ids: list[str]
+    # The cluster does not know these, so a restore or a rollback has lost them.
+    missing_ids: list[str]
 
 
 class UserRequest(StrictBody, frozen=True):

@@ -10,7 +10,7 @@ from pathlib import Path
 
 from expunge.cli.connection import DEFAULT_CONNECTION, ConnectionOptions, find_cluster
 from expunge.cli.output import print_result
-from expunge.client.async_client import AsyncClient
+from expunge.consumer.client import ConsumerClient
 from expunge.consumer.settings import ConsumerSettings, MessageKind, read_properties
 from expunge.errors import InvalidInputError
 from expunge.services.core_dumps import disable_core_dumps
@@ -86,7 +86,7 @@ async def _consume_until_stopped(
     from expunge.consumer.runner import TopicConsumer
 
     address = find_cluster(connection)
-    async with AsyncClient(
+    async with ConsumerClient(
         address.gateway_urls, address.token, ca_file=address.ca_file, timeout_seconds=connection.timeout_seconds
     ) as client:
         consumer = TopicConsumer(settings, client)

@@ -17,6 +17,6 @@ def read_feed_page(machine: ControlMachine, start_time: float, request: ReadFeed
         index = end_index if statuses is None else position.index + len(statuses)
     oldest_erasure = next(iter(erasures.unfinished.values()), None)
     finished_sequence = head.sequence if oldest_erasure is None else oldest_erasure.sequence - 1
-    return FeedPage(
-        statuses, FeedPosition(machine.leader_term, start_time, index), index < end_index, head, finished_sequence
-    )
+    archived_sequence = machine.archive.sequence if machine.archive.is_shared else 0
+    end_position = FeedPosition(machine.leader_term, start_time, index)
+    return FeedPage(statuses, end_position, index < end_index, head, finished_sequence, archived_sequence)

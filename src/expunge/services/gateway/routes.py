@@ -21,6 +21,8 @@ from expunge.config import TrainingSpecification
 from expunge.data.records.extra_fields import merge_record_fields
 from expunge.data.records.json_records import RecordsBody
 from expunge.errors import NotFoundError, UnavailableError
+from expunge.privacy.bodies import ArchiveCheck, ErasureIdList
+from expunge.services.gateway.archive_checks import check_archived_erasures
 from expunge.services.gateway.backups import BackupRoutes
 from expunge.services.gateway.context import GatewayContext
 from expunge.services.gateway.damaged_ids import DamagedIdSearch
@@ -58,6 +60,7 @@ from expunge.services.openapi import Contract
 logger = logging.getLogger(__name__)
 
 SPECIFICATION_TIMEOUT_SECONDS = 1
+MAX_ARCHIVE_CHECK_BYTES = 128 * 1024
 # With `respond-async`, the search for damaged ids ends this long after the request: deploy/nginx.conf waits 15 s.
 ASYNC_REPLY_SECONDS = 14
 # deploy/nginx.conf sends this header, because it repeats a 503 on other gateways.
@@ -133,6 +136,9 @@ class CoreRoutes:
             ),
             Endpoint(
                 "GET", "/v1/erasures/{id}", "erase", self.get_erasure, Contract(api.ErasureInfo, query=ErasureQuery)
+            ),
+            Endpoint(
+                "POST", "/v1/archive-checks", "erase", self.check_archive, Contract(ArchiveCheck, [ErasureIdList])
             ),
             Endpoint("POST", "/v1/records", "ingest", self.ingest_records, _INGEST_CONTRACT),
             Endpoint("GET", "/v1/ingest-rules", "ingest", self.get_ingest_rules, Contract(api.IngestRules)),
@@ -242,6 +248,12 @@ class CoreRoutes:
             context.leader, context.tombstones.load_index, self.erasures.fetch_statuses, context.tombstone_key
         )
         return create_json_response(await feed.read_page(decode_query(request, FeedQuery).cursor))
+
+    async def check_archive(self, request: Request) -> Response:
+        """Tell which of up to 1,000 erasures the ledger archive has, and which the cluster has lost."""
+        erasure_ids = decode_body(await read_body(request, MAX_ARCHIVE_CHECK_BYTES), ErasureIdList).erasure_ids
+        check = await check_archived_erasures(self._context.leader, self.erasures.fetch_statuses, erasure_ids)
+        return create_json_response(check)
 
     async def ingest_records(self, request: Request) -> Response:
         """Store records durably, from JSON or from an Arrow IPC stream."""

@@ -1,0 +1,212 @@
+"""`expunge consume` with messages that are damaged, deleted, slow or unfinished, and an imitated gateway."""
+
+import asyncio
+import json
+import socket
+import struct
+import threading
+import time
+
+import pytest
+from confluent_kafka import TopicPartition
+
+from benchmarks.harness.kafka import SHORT_SESSION_PROPERTIES, MockKafka, read_consumer_metrics, start_consumer
+from expunge.consumer.lag import LagProbe
+from expunge.consumer.offsets import PartitionProgress, Position
+from expunge.consumer.settings import ConsumerSettings
+from tests.support.fake_cluster import TOKEN, FakeServer, create_erasure_reply, create_error_reply, create_reply
+from tests.support.waiting import WAIT_SECONDS, wait_until
+
+MAX_POLL_INTERVAL_SECONDS = 6
+
+
+class Harness:
+    """The gateway's attributes select its faults. An erasure's id is its first user's."""
+
+    def __init__(self, directory):
+        self.kafka = MockKafka(["records", "erasures", "dead"])
+        self.gateway = FakeServer(self._answer_request)
+        self.erased_user_ids, self.unsearchable_ids = set(), set()
+        self.has_archive = self.has_capacity = self.is_available = True
+        self.processes, self._directory = [], directory
+        with socket.create_server(("127.0.0.1", 0)) as server:
+            self.metrics_port = server.getsockname()[1]
+
+    async def _answer_request(self, request):
+        body = request.decode_body()
+        if not self.is_available or not self.unsearchable_ids.isdisjoint(
+            body["user_ids"] if "search" in request.path else ()
+        ):
+            return create_error_reply(503, "unavailable")
+        if not self.has_capacity:
+            return create_error_reply(429, "overloaded", retry_after_seconds=1)
+        if request.path == "/v1/damaged-id-searches":
+            return create_reply({"damaged_ids": []})
+        if request.path == "/v1/archive-checks":
+            ids = set(body["erasure_ids"])
+            archived_ids = ids & self.erased_user_ids if self.has_archive else set()
+            return create_reply({"archived_ids": archived_ids, "missing_ids": ids - self.erased_user_ids})
+        items = [{"status": "accepted"}] * len(body.get("user_ids") or body["records"])
+        if request.path == "/v1/records":
+            return create_reply({"accepted": 1, "suppressed": 0, "undated": 0, "batch_number": 1, "items": items})
+        self.erased_user_ids.update(body["user_ids"])
+        erasure = json.loads(create_erasure_reply("queued", erasure_id=body["user_ids"][0]).body)
+        return create_reply({"erasure": erasure, "user_ids": items, "records": [], "needs_id_search": True}, 202)
+
+    def start_consumer(self, kind="erasures", timeout_seconds=WAIT_SECONDS):
+        flags = [f"--{kind}-topic={kind}", "--dead-letter-topic=dead", f"--metrics-port={self.metrics_port}"]
+        flags.append(f"--timeout-seconds={timeout_seconds}")
+        properties = SHORT_SESSION_PROPERTIES | {"max.poll.interval.ms": MAX_POLL_INTERVAL_SECONDS * 1000}
+        log_path = self._directory / "consumer.log"
+        self.processes.append(start_consumer(self.kafka, [self.gateway.url], TOKEN, flags, log_path, properties))
+        return self.processes[-1]
+
+    def read_log(self):
+        return (self._directory / "consumer.log").read_text()
+
+    def send_erasure(self, user_id, partition=0, padding=b"", **options):
+        value = json.dumps({"user_id": user_id, "reference": user_id}).encode() + padding
+        self.kafka.send_messages("erasures", [value], partition=partition, **options)
+
+    def count_uncommitted(self):
+        return self.kafka.count_uncommitted("expunge-erasures", ["erasures"])
+
+    def wait_until_committed(self):
+        self.kafka.wait_until_committed("expunge-erasures", ["erasures"])
+
+    def list_dead_offsets(self):
+        return sorted(int(dict(letter.headers())["expunge-offset"]) for letter in self.kafka.read_messages("dead"))
+
+
+@pytest.fixture
+def harness(tmp_path):
+    harness, loop = Harness(tmp_path), asyncio.new_event_loop()
+    loop.run_until_complete(harness.gateway.start())
+    (thread := threading.Thread(target=loop.run_forever)).start()
+    yield harness
+    for process in harness.processes:
+        process.kill()
+        process.wait()
+    asyncio.run_coroutine_threadsafe(harness.gateway.stop(), loop).result(WAIT_SECONDS)
+    loop.call_soon_threadsafe(loop.stop)
+    thread.join()
+    loop.close()
+
+
+def store_corrupt_batch(kafka, values):
+    """Append a record batch with a wrong checksum to partition 0. Each of `values` has under 50 bytes."""
+    records = [bytes([0, 0, 2 * index, 1, 2 * len(value)]) + value + b"\0" for index, value in enumerate(values)]
+    body = struct.pack(">ibIhiqqqhii", 0, 2, 0, 0, len(values) - 1, 1000, 1000, -1, -1, -1, len(values))
+    body += b"".join(bytes([2 * len(record)]) + record for record in records)
+    batch = struct.pack(">qi", 0, len(body)) + body
+    # Version 3 of a Produce request.
+    request = struct.pack(">hhihhhiih8siii", 0, 3, 1, -1, -1, -1, 30_000, 1, 8, b"erasures", 1, 0, len(batch)) + batch
+    metadata = kafka.producer.list_topics("erasures", WAIT_SECONDS)
+    leader = metadata.brokers[metadata.topics["erasures"].partitions[0].leader]
+    with socket.create_connection((leader.host, leader.port), WAIT_SECONDS) as connection:
+        connection.sendall(struct.pack(">i", len(request)) + request)
+        assert connection.recv(4096)
+
+
+def test_corrupt_batch_erases_nobody_and_is_dead_lettered(harness):
+    harness.send_erasure("before")
+    store_corrupt_batch(harness.kafka, [b'{"user_id": "damaged-%d"}' % index for index in range(3)])
+    harness.send_erasure("after")
+    harness.start_consumer()
+    harness.wait_until_committed()
+    assert (harness.erased_user_ids, harness.list_dead_offsets()) == ({"before", "after"}, [1, 2, 3])
+    metrics = read_consumer_metrics(harness.metrics_port)
+    assert metrics["messages_total", "erasures", "unreadable"] == 3
+    assert metrics["last_dead_letter_timestamp_seconds", "erasures", "unreadable"] > time.time() - 3600
+
+
+def test_messages_that_the_brokers_delete_unread_are_reported(harness):
+    harness.send_erasure("first")
+    process = harness.start_consumer()
+    harness.wait_until_committed()
+    process.terminate()
+    assert process.wait(WAIT_SECONDS) == 0
+    # The mock keeps 5 MB of a partition.
+    for index in range(12):
+        harness.send_erasure(f"u{index}", padding=b" " * 600_000)
+    reader = harness.kafka._create_consumer("reader")
+    deleted_count = reader.get_watermark_offsets(TopicPartition("erasures", 0), WAIT_SECONDS)[0] - 1
+    reader.close()
+    assert deleted_count > 0
+    harness.start_consumer()
+    harness.wait_until_committed()
+    assert (len(harness.erased_user_ids), harness.list_dead_offsets()) == (13 - deleted_count, [1])
+    assert read_consumer_metrics(harness.metrics_port)["messages_total", "erasures", "unreadable"] == deleted_count
+
+
+def test_erasure_that_the_archive_lacks_is_not_committed_and_is_repeated_after_its_loss(harness):
+    harness.has_archive = False
+    harness.send_erasure("u0")
+    harness.start_consumer()
+    wait_until(lambda: sum(request.path == "/v1/archive-checks" for request in harness.gateway.requests) >= 4)
+    harness.send_erasure("u1")
+    wait_until(lambda: harness.erased_user_ids == {"u0", "u1"})
+    assert harness.count_uncommitted() == 2
+    harness.erased_user_ids = set()
+    harness.has_archive = True
+    harness.wait_until_committed()
+    assert harness.erased_user_ids == {"u0", "u1"}
+
+
+def test_unfinished_search_holds_back_only_the_offset_of_its_partition(harness):
+    harness.unsearchable_ids = {"stuck"}
+    harness.send_erasure("before")
+    harness.send_erasure("stuck")
+    harness.start_consumer()
+    wait_until(lambda: "stuck" in harness.erased_user_ids)
+    harness.send_erasure("behind")
+    harness.send_erasure("beside", partition=1)
+    wait_until(lambda: read_consumer_metrics(harness.metrics_port)["messages_total", "erasures", "accepted"] == 3)
+    wait_until(lambda: harness.count_uncommitted() == 2)
+    assert harness.erased_user_ids == {"before", "stuck", "behind", "beside"}
+    harness.unsearchable_ids = set()
+    harness.wait_until_committed()
+
+
+def test_member_stays_in_its_group_while_a_batch_is_slow(harness):
+    harness.has_capacity = False
+    harness.kafka.send_messages("records", [b'{"user_id": "u"}'])
+    harness.start_consumer("records")
+    # The gateway gets at most one attempt a second.
+    wait_until(lambda: len(harness.gateway.requests) > MAX_POLL_INTERVAL_SECONDS + 2)
+    harness.has_capacity = True
+    harness.kafka.wait_until_committed("expunge-records", ["records"])
+    assert "MAXPOLL" not in harness.read_log()
+
+
+def test_member_that_the_cluster_does_not_answer_leaves_its_group(harness):
+    harness.is_available = False
+    harness.send_erasure("u0")
+    harness.start_consumer(timeout_seconds=5)
+    wait_until(lambda: "MAXPOLL" in harness.read_log())
+    harness.is_available = True
+    harness.wait_until_committed()
+    assert harness.erased_user_ids == {"u0"}
+
+
+def test_lag_grows_behind_a_message_with_a_future_time(harness):
+    harness.send_erasure("skewed", timestamp=int(time.time() + 3600) * 1000)
+    properties = {"bootstrap.servers": harness.kafka.brokers}
+    probe = LagProbe(ConsumerSettings({"erasures": ("erasures",)}, "dead", "group", properties, 1), "erasures")
+    probe.measure_lag(stop := threading.Event())
+    seen_time = time.time()
+    harness.send_erasure("later")
+    lag = probe.measure_lag(stop)
+    stop.set()
+    probe.check_until_stopped(stop)
+    assert (lag.committed_until <= seen_time, lag.message_count) == (True, 2)
+
+
+def test_offset_passes_only_finished_items():
+    progress = PartitionProgress("topic", 0, 5)
+    keys = [progress.add_item(Position(offset + 1, 3)) for offset in range(5, 9)]
+    positions = []
+    for index in (2, 0, 1, 3):
+        progress.finish_item(keys[index])
+        positions.append(progress.get_committable_position())
+    assert positions == [(5, -1), (6, 3), (8, 3), (9, 3)]
