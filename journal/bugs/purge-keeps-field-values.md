@@ -38,3 +38,4 @@ A segment of 0.8.0 that has nulls or named labels is written whole at its first 
 - `tests/training/test_purge_in_place.py::test_purge_removes_the_hash_of_the_record_at_which_a_slice_was_split`
 - `tests/training/test_purge_in_place.py::test_segment_is_written_again_if_its_header_describes_an_erased_record`
 - `tests/training/test_purge_in_place.py::test_migration_replaces_only_the_partitions_that_a_purge_has_changed`
+- `tests/control/test_migration.py::test_finalization_of_an_upgrade_from_cluster_version_1_rewrites_each_shard_once`

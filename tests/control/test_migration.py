@@ -9,6 +9,7 @@ from expunge.control.state.entities import BATCH_PREFIX, HEADER_KEY, BatchRecord
 from expunge.control.state.shard_table import CATALOG_KEY
 from expunge.errors import InvariantError, RolledBackError
 from expunge.format_versions import CONTROL_STATE_FORMAT
+from expunge.protocol import FinalizeUpgrade
 from tests.support.control import ControlDriver, create_reference
 
 
@@ -42,6 +43,23 @@ def test_each_shard_is_rewritten_once_after_the_upgrade(format_version, has_fail
     if has_failover:
         driver.replace_leader()
     assert finish_all_jobs(driver) == list(range(8))
+    driver.replace_leader()
+    assert finish_all_jobs(driver) == []
+
+
+@pytest.mark.parametrize("has_open_rewrite", [False, True])
+def test_finalization_of_an_upgrade_from_cluster_version_1_rewrites_each_shard_once(has_open_rewrite):
+    driver = ControlDriver()
+    driver.machine.ensembles.set_cluster_version(1)
+    driver.sweep_nodes()
+    if has_open_rewrite:
+        driver.erase(3)
+        driver.finish_jobs()
+        driver.advance_time(0.1)
+        assert [(job.kind, job.snapshot.is_migration) for job in driver.list_jobs()] == [("rewrite", False)]
+    driver.run_iteration(FinalizeUpgrade())
+    assert finish_all_jobs(driver) == sorted([*range(8), *[3] * has_open_rewrite])
+    driver.run_iteration(FinalizeUpgrade())
     driver.replace_leader()
     assert finish_all_jobs(driver) == []
 

@@ -51,7 +51,7 @@ from expunge.control.versions.tracker import VersionTracker
 from expunge.errors import ConflictError, EnsembleBusyError, InvariantError, NotFoundError
 from expunge.format_versions import CONTROL_STATE_FORMAT
 from expunge.formats import LedgerEntry, LedgerHead
-from expunge.migrations.old_control_states import has_old_objects, list_registration_keys
+from expunge.migrations.old_control_states import has_old_objects, list_registration_keys, may_have_retained_values
 from expunge.protocol import JobKind, ShardReferences, SweepView
 
 TIMEOUT_CHECK_INTERVAL_SECONDS = 0.05
@@ -348,6 +348,8 @@ class ControlMachine:
                 versions = SupportedVersions(self.membership, self.trainers, self.predictors)
                 if versions.highest_version > self.shards.catalog.cluster_version:
                     versions.check_finalization()
+                    if may_have_retained_values(self.shards.catalog.cluster_version):
+                        self._request_migrations()
                     self.ensembles.set_cluster_version(versions.highest_version)
 
     def _commit_batch(self, request: protocol.CommitBatch, attempt: OpenIngestAttempt) -> int:
@@ -413,10 +415,13 @@ class ControlMachine:
     def _start_migration(self) -> None:
         """The new format version and the shards' flags are committed together, so a failover loses no migration."""
         if has_old_objects(self.header.format_version):
-            for shard in self.shards:
-                self.transitions.request_migration(shard, self.now)
+            self._request_migrations()
         self.header.format_version = CONTROL_STATE_FORMAT.version
         self._save_header()
+
+    def _request_migrations(self) -> None:
+        for shard in self.shards:
+            self.transitions.request_migration(shard, self.now)
 
     # The end of an iteration
 

@@ -17,6 +17,11 @@ def has_old_objects(format_version: int) -> bool:
     return format_version < 3
 
 
+def may_have_retained_values(cluster_version: int) -> bool:
+    """Return whether a purge of release 0.8.0 may have left values of erased records, which a rewrite job removes."""
+    return cluster_version < 2
+
+
 def has_change_number(format_version: int) -> bool:
     """Without a `change_number`, any later commit may have been a change."""
     return format_version >= 3
