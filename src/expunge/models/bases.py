@@ -5,11 +5,12 @@ A process of a cluster reads only its machine's base store, which has one subdir
 """
 
 import contextlib
+import errno
 import functools
 import os
 import secrets
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 from expunge.catalog import EnsembleDefinition
@@ -21,6 +22,7 @@ BASE_STORE_NAME = "bases"
 # The wait for a base ends after this long without a download in progress.
 BASE_TIMEOUT_SECONDS = 60
 _POLL_SECONDS = 0.1
+_MAX_READ_ATTEMPTS = 2
 _STORE_VARIABLE = "EXPUNGE_BASE_STORE"
 # A repository often has the same weights in several formats. Pickles and code are left out, since they can run.
 _HUB_SUFFIXES = (".safetensors", ".json", ".txt", ".model")
@@ -72,14 +74,39 @@ def fetch_source(source: str, expected_digest: str = "") -> Path:
     return directory
 
 
+def read_base_files(directory: Path, digest: str, names: Sequence[str]) -> dict[str, bytes]:
+    """Return those files of `names` that the base has. The returned bytes themselves are verified against `digest`.
+
+    A damaged copy in the base store is downloaded again. An empty `digest` verifies nothing.
+    """
+    store = os.environ.get(_STORE_VARIABLE)
+    for _ in range(_MAX_READ_ATTEMPTS):
+        try:
+            contents = {path: path.read_bytes() for name in names if (path := directory / name).is_file()}
+            if not digest or compute_path_digest(directory, contents).hex() == digest:
+                return {path.name: data for path, data in contents.items()}
+            problem = f"it does not have the SHA-256 {digest}"
+        except OSError as error:
+            problem = str(error)
+        if not store or directory != Path(store, digest):
+            break
+        _verified_bases.discard((directory, digest))
+        _wait_for_stored_base(Path(store), digest, digest)
+    raise InvalidInputError(f"cannot read the base in {directory}: {problem}")
+
+
 def verify_stored_base(store: Path, digest: str) -> bool:
     """Return whether `store` has an intact copy. A damaged one is renamed, so that it is downloaded again."""
     directory = store / digest
     with contextlib.suppress(OSError):
         if not directory.is_dir():
             return False
-        if compute_path_digest(directory).hex() == digest:
-            return True
+        try:
+            if compute_path_digest(directory).hex() == digest:
+                return True
+        except OSError as error:
+            if error.errno != errno.EIO:
+                raise
         directory.rename(store / f"damaged-{secrets.token_hex(8)}")
     return False
 

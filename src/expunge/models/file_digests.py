@@ -2,6 +2,7 @@
 
 import hashlib
 import os
+from collections.abc import Mapping
 from pathlib import Path
 
 
@@ -13,10 +14,17 @@ def list_files(path: Path) -> list[Path]:
     return [file_path for entry in sorted(entries) for file_path in list_files(entry)]
 
 
-def compute_path_digest(path: Path) -> bytes:
-    """The digest of a file is that of `sha256sum`. That of a directory covers the relative paths of its files too."""
+def compute_path_digest(path: Path, contents: Mapping[Path, bytes] | None = None) -> bytes:
+    """The digest of a file is that of `sha256sum`. That of a directory covers the relative paths of its files too.
+
+    A file in `contents` is not read again.
+    """
+    if contents and path in contents:
+        return hashlib.sha256(contents[path]).digest()
     if not path.is_dir():
         with path.open("rb") as file:
             return hashlib.file_digest(file, "sha256").digest()
-    entries = (os.fsencode(item.relative_to(path)) + b"\0" + compute_path_digest(item) for item in list_files(path))
+    entries = (
+        os.fsencode(item.relative_to(path)) + b"\0" + compute_path_digest(item, contents) for item in list_files(path)
+    )
     return hashlib.sha256(b"".join(entries)).digest()

@@ -4,7 +4,9 @@ import platform
 import shutil
 import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -12,13 +14,17 @@ from msgspec.structs import replace
 
 from expunge.config import EnsembleConfig, ModelConfig, TrainingSpecification
 from expunge.errors import InvalidInputError
+from expunge.models import bases
 from expunge.models.base import Targets, TextsWithFeatures, pack_texts
+from expunge.models.context import ModelContext
 from expunge.models.ensemble import create_ensemble
+from expunge.models.file_digests import compute_path_digest
 from expunge.models.fingerprints import ModelProbe
 from expunge.models.fused_ensemble import FusedEnsemble
 from expunge.models.linear_fusion import LinearFusion
 from expunge.models.metrics import compute_metrics
 from expunge.models.registry import load_model
+from expunge.models.transformer.model import TransformerModel
 from expunge.models.weights import compute_weights_digest, decode_weights, encode_weights
 from tests.support.tiny_encoders import create_texts, create_transformer
 
@@ -154,6 +160,46 @@ def test_unsupported_base_is_refused(base_directory, tmp_path, changes, message)
     (directory / "config.json").write_text(json.dumps(json.loads((directory / "config.json").read_text()) | changes))
     with pytest.raises(InvalidInputError, match=message):
         create_transformer(directory)
+
+
+def create_pinned_transformer(directory, digest):
+    model = ModelConfig("transformer", base_digest=digest)
+    return TransformerModel(TrainingSpecification(model=model), ModelContext(directory))
+
+
+def zero_second_half(path):
+    with open(path, "r+b") as file:
+        file.seek(size := path.stat().st_size // 2)
+        file.write(bytes(size))
+
+
+def test_damage_to_a_loaded_base_changes_no_weight_or_logit(base_directory, tmp_path):
+    def compute_results(model):
+        state = train_texts(model, texts, labels)
+        return compute_weights_digest(state), model.compute_logits(model.export_weights(state), pack_texts(texts))
+
+    directory, (texts, labels) = shutil.copytree(base_directory, tmp_path / "base"), create_texts(20)
+    model, path = create_transformer(directory), directory / "model.safetensors"
+    with open(path, "r+b") as file:
+        file.write(bytes(path.stat().st_size))
+    np.testing.assert_equal(compute_results(model), compute_results(create_transformer(base_directory)))
+
+
+@pytest.mark.parametrize("name", ["model.safetensors", "tokenizer.json"])
+def test_base_that_is_damaged_after_its_verification_is_downloaded_again(base_directory, tmp_path, name, monkeypatch):
+    digest = compute_path_digest(base_directory).hex()
+    directory = shutil.copytree(base_directory, tmp_path / digest)
+    monkeypatch.setenv("EXPUNGE_BASE_STORE", str(tmp_path))
+    assert bases.find_base_directory(ModelConfig("transformer", options={"base": "a"}, base_digest=digest)) == directory
+    zero_second_half(directory / name)
+    with monkeypatch.context() as patches, pytest.raises(InvalidInputError, match="does not have the SHA-256"):
+        patches.delenv("EXPUNGE_BASE_STORE")
+        create_pinned_transformer(directory, digest)
+    # The store downloads a missing base while the process waits.
+    clock = SimpleNamespace(time=time.time, sleep=lambda seconds: shutil.copytree(base_directory, directory))
+    monkeypatch.setattr(bases, "time", clock)
+    create_pinned_transformer(directory, digest)
+    assert compute_path_digest(directory).hex() == digest and len(list(tmp_path.glob("damaged-*"))) == 1
 
 
 @pytest.mark.parametrize("name", ["config.json", "model.safetensors", "tokenizer.json"])

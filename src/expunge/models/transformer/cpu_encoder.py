@@ -1,6 +1,5 @@
 """The encoder's forward and backward passes on a CPU, over a chunk of texts whose activations fit its cache."""
 
-import functools
 from typing import NamedTuple
 
 import numpy as np
@@ -19,21 +18,11 @@ from expunge.models.transformer.kernels import (
     normalization,
     products,
 )
-from expunge.models.transformer.pretrained import MATRICES_PER_LAYER, Dense, PretrainedEncoder, convert_floats
+from expunge.models.transformer.pretrained import MATRICES_PER_LAYER, PretrainedEncoder, convert_floats
 
 # Part of the model's version: a step's gradient is the sum of its chunks' gradients, in order.
 CHUNK_TOKEN_COUNT = 256
 _NO_ROWS = np.zeros((0, 0), np.float32)
-
-
-@functools.lru_cache(maxsize=4)
-def _read_strips(encoder: PretrainedEncoder) -> list[Dense]:
-    result, allocate_array = [], Arena().allocate_array
-    for matrix, biases in map(encoder.read_dense, range(len(encoder.config.list_matrix_shapes()))):
-        strips = folding.arrange_strips(matrix)
-        result.append(Dense(allocate_array(*strips.shape), biases))
-        result[-1].matrix[:] = strips
-    return result
 
 
 class PackedMatrix(NamedTuple):
@@ -45,7 +34,7 @@ class FoldedEncoder:
     """The pretrained matrices plus the adapters, in int8. Training folds for each step, serving for each version."""
 
     def __init__(self, encoder: PretrainedEncoder, layout: AdapterLayout, trains: bool) -> None:
-        self._strips, self._layout, self.head = _read_strips(encoder), layout, layout.initial_head
+        self._strips, self._layout, self.head = encoder.strips, layout, layout.initial_head
         shapes, arena = encoder.config.list_matrix_shapes(), Arena()
 
         def allocate_matrix(depth: int, width: int) -> PackedMatrix:

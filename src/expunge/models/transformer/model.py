@@ -71,7 +71,7 @@ class TransformerModel:
             raise InvalidInputError(f'model "transformer" takes texts, but ensemble.feature_count is {feature_count}')
         if context.base_directory is None:
             raise InvalidInputError('model "transformer" needs model.options.base, a hub name or a directory')
-        self._encoder = load_encoder(context.base_directory)
+        self._encoder = load_encoder(context.base_directory, specification.model.base_digest)
         config = self._encoder.config
         if config.hidden_size % options.rank or config.intermediate_size % options.rank:
             raise InvalidInputError(

@@ -1,8 +1,7 @@
 """Reads a pretrained encoder of the BERT family from a directory in Hugging Face's layout."""
 
 import functools
-import mmap
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Annotated, Any, NamedTuple
 
@@ -11,6 +10,9 @@ import numpy as np
 
 from expunge.errors import InvalidInputError
 from expunge.models.base import Array
+from expunge.models.bases import read_base_files
+from expunge.models.transformer.arena import Arena
+from expunge.models.transformer.kernels import folding
 
 MATRICES_PER_LAYER = 4
 _FILE_NAMES = ("config.json", "model.safetensors", "tokenizer.json")
@@ -91,12 +93,10 @@ def _create_error(problem: str) -> InvalidInputError:
     return InvalidInputError(f'model "transformer" cannot use model.options.base: {problem}')
 
 
-def read_config(directory: Path) -> EncoderConfig:
+def _decode_config(data: bytes) -> EncoderConfig:
     """Raise InvalidInputError unless the model can compute this encoder."""
-    if missing_names := [name for name in _FILE_NAMES if not (directory / name).is_file()]:
-        raise _create_error(f"it has no {' and no '.join(missing_names)}. `save_pretrained` writes these files")
     try:
-        keys = msgspec.json.decode((directory / "config.json").read_bytes(), type=dict[str, Any])
+        keys = msgspec.json.decode(data, type=dict[str, Any])
         if keys.get("model_type") not in MODEL_TYPES:
             raise _create_error(f"model_type is {keys.get('model_type')!r}, not one of {', '.join(MODEL_TYPES)}")
         config = msgspec.convert({_DISTILBERT_KEYS.get(key, key): value for key, value in keys.items()}, EncoderConfig)
@@ -119,14 +119,15 @@ def convert_floats(values: Array) -> Array:
 
 
 class PretrainedEncoder:
-    """Maps `model.safetensors`, so that processes share the word embeddings, of which they read only a few rows."""
+    """Holds a verified copy of the base in memory. A mapping would follow any later damage to the file."""
 
-    def __init__(self, directory: Path) -> None:
-        self.config = config = read_config(directory)
-        self._tokenizer_path = directory / "tokenizer.json"
+    def __init__(self, directory: Path, digest: str) -> None:
+        files = read_base_files(directory, digest, _FILE_NAMES)
+        if missing_names := [name for name in _FILE_NAMES if name not in files]:
+            raise _create_error(f"it has no {' and no '.join(missing_names)}. `save_pretrained` writes these files")
+        self.config = config = _decode_config(files["config.json"])
+        self._tokenizer_data, content = files["tokenizer.json"], memoryview(files["model.safetensors"])
         try:
-            with (directory / "model.safetensors").open("rb") as file:
-                content = memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
             data_offset = 8 + int.from_bytes(content[:8], "little")
             header = msgspec.json.decode(content[8:data_offset], type=dict[str, dict[str, Any]])
         except (ValueError, msgspec.DecodeError) as error:
@@ -139,9 +140,11 @@ class PretrainedEncoder:
             for name, entry in header.items()
         }
         self._layer_prefix, *self._names = _DISTILBERT_NAMES if config.model_type == "distilbert" else _BERT_NAMES
-        self.words = self._map_tensor("embeddings.word_embeddings.weight", config.vocab_size, config.hidden_size)
+        self.words = self._map_tensor("embeddings.word_embeddings.weight", config.vocab_size, config.hidden_size).copy()
         self.positions, self.norms = self._read_positions(), self._read_norms()
-        self._dense_parts = [self._map_dense(index) for index in range(len(config.list_matrix_shapes()))]
+        # The matrices of `list_matrix_shapes`, each in the layout of `folding.arrange_strips`.
+        self.strips = list(self._iterate_strips())
+        del self._data
 
     def _map_tensor(self, name: str, *shape: int) -> Array:
         """The first number of `shape` may be -1, for any."""
@@ -160,17 +163,23 @@ class PretrainedEncoder:
     def _get_layer_name(self, layer_index: int, name_index: int) -> str:
         return f"{self._layer_prefix}.{layer_index}.{self._names[name_index]}"
 
-    def _map_dense(self, matrix_index: int) -> list[list[Array]]:
+    def _read_dense(self, matrix_index: int) -> Dense:
         layer_index, kind = divmod(matrix_index, MATRICES_PER_LAYER)
         names = [self._get_layer_name(layer_index, index) for index in ([kind + 2] if kind else range(3))]
         depth, width = self.config.list_matrix_shapes()[matrix_index]
         shapes = {"weight": (width // len(names), depth), "bias": (width // len(names),)}
-        return [[self._map_tensor(f"{name}.{suffix}", *shape) for name in names] for suffix, shape in shapes.items()]
-
-    def read_dense(self, matrix_index: int) -> Dense:
-        """`matrix_index` is an index of `list_matrix_shapes`."""
-        matrix, biases = (np.concatenate(list(map(convert_floats, parts))) for parts in self._dense_parts[matrix_index])
+        matrix, biases = (
+            self._read_tensors([f"{name}.{suffix}" for name in names], *shape) for suffix, shape in shapes.items()
+        )
         return Dense(matrix.T, biases)
+
+    def _iterate_strips(self) -> Iterator[Dense]:
+        allocate_array = Arena().allocate_array
+        for matrix, biases in map(self._read_dense, range(len(self.config.list_matrix_shapes()))):
+            strips = folding.arrange_strips(matrix)
+            dense = Dense(allocate_array(*strips.shape), biases)
+            dense.matrix[:] = strips
+            yield dense
 
     def _read_norms(self) -> list[Array]:
         """Return the gains and biases of the embeddings' norm, and then of two norms for each layer."""
@@ -193,7 +202,7 @@ class PretrainedEncoder:
         from tokenizers import Tokenizer
 
         try:
-            tokenizer = Tokenizer.from_file(str(self._tokenizer_path))
+            tokenizer = Tokenizer.from_buffer(self._tokenizer_data)
         except Exception as error:  # The library raises no more specific type.
             raise _create_error(f"tokenizer.json: {error}") from error
         if (largest_id := max(tokenizer.get_vocab().values())) >= self.config.vocab_size:
@@ -208,6 +217,5 @@ class PretrainedEncoder:
 
 
 @functools.lru_cache(maxsize=4)
-def load_encoder(directory: Path) -> PretrainedEncoder:
-    """The files of `directory` must not change afterwards."""
-    return PretrainedEncoder(directory)
+def load_encoder(directory: Path, digest: str) -> PretrainedEncoder:
+    return PretrainedEncoder(directory, digest)

@@ -18,11 +18,13 @@ from expunge.config import ProcessSettings
 from expunge.control.replicas import REPLICA_COUNT
 from expunge.errors import ExpungeError, InvalidInputError, NotFoundError
 from expunge.models.bases import get_base_store, list_base_digests, verify_stored_base
+from expunge.models.file_digests import list_files
 from expunge.protocol import Request, SweepView
 from expunge.services.bases.downloader import LIST_TIMEOUT_SECONDS, POLL_INTERVAL_SECONDS, BaseDownloader
 from expunge.services.bases.protocol import BaseList, ListBases, ReadBasePart, StoreBase, WriteBasePart
 from expunge.storage.base_files import PART_BYTES, BaseReader, BaseWriter
 from expunge.storage.bucket.objects import Bucket
+from expunge.storage.disk.device_reads import evict_file
 from expunge.storage.disk.durability import create_disk_error
 from expunge.transport.rpc import Handler, RpcPool
 
@@ -142,7 +144,7 @@ class BaseServer:
     async def _keep_base(self, digest: str, should_upload: bool) -> None:
         now = time.monotonic()
         if now >= self._verification_times.get(digest, -math.inf) + VERIFICATION_INTERVAL_SECONDS:
-            await asyncio.to_thread(verify_stored_base, self._store, digest)
+            await asyncio.to_thread(self._verify_on_device, digest)
             self._verification_times[digest] = now
         nodes = [*(await self._list_bases(ListBases())).nodes, *self._get_view().draining_nodes]
         peers = [node for node in nodes if node != self._settings.node]
@@ -150,6 +152,12 @@ class BaseServer:
         if self._bucket and should_upload and digest not in self._uploaded_digests:
             await self._upload_base(self._bucket, digest)
             self._uploaded_digests.add(digest)
+
+    def _verify_on_device(self, digest: str) -> None:
+        with contextlib.suppress(OSError):
+            for path in list_files(self._store / digest):
+                evict_file(path)
+        verify_stored_base(self._store, digest)
 
     async def _read_bucket_part(self, digest: str, number: int) -> memoryview:
         assert self._bucket is not None

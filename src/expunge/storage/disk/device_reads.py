@@ -33,6 +33,13 @@ def read_direct(descriptor: int, offset: int, size: int) -> memoryview:
     return data[: min(size, read_size)]
 
 
+def evict_file(path: str | Path) -> None:
+    """Make the next read of `path` come from the device, apart from pages that are dirty or mapped."""
+    if hasattr(os, "posix_fadvise"):
+        with open(path, "rb") as file:
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
 def read_from_device(path: str | Path) -> memoryview:
     descriptor = open_direct(path)
     try:
