@@ -20,7 +20,8 @@ from expunge.config import DEFAULT_CLUSTER_ID, FIRST_QUORUM_GENERATION, ProcessS
 from expunge.errors import IdentityConflictError
 from expunge.identity.claims import Claim, Incarnation, Location, judge_claim
 from expunge.storage.archive.backends import ArchiveFiles
-from expunge.storage.archive.ledger_archive import ArchiveRecord, LedgerArchive, OldOwner, ShardLayout, read_json
+from expunge.storage.archive.json_files import read_json
+from expunge.storage.archive.ledger_archive import ArchiveRecord, LedgerArchive, OldOwner, ShardLayout
 from expunge.storage.archive.location import create_claim
 from expunge.storage.archive.records import describe_location, get_shard_layout, open_files
 

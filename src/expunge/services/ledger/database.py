@@ -15,6 +15,8 @@ from expunge.data.tombstones.sealing import HistoryCipher
 from expunge.errors import DiskFullError, UnavailableError
 from expunge.format_versions import LEDGER_DATABASE_FORMAT
 from expunge.migrations.ledger_database_v1 import seal_stored_histories
+from expunge.services.ledger.file_scrubber import FileScrubber
+from expunge.storage.disk.device_reads import open_direct
 from expunge.storage.disk.durability import create_directory, sync_path
 from expunge.storage.ledger.client import ENTRY_PREFIX, get_entry_key_range, select_ancestors
 from expunge.storage.ledger.protocol import (
@@ -36,6 +38,7 @@ from expunge.storage.ledger.protocol import (
 )
 
 _FILE_NAME = "ledger.sqlite"
+_DAMAGED_FILE_NAME = "damaged.sqlite"
 _SCHEMA = """
 PRAGMA journal_mode = WAL;
 PRAGMA synchronous = FULL;
@@ -57,6 +60,7 @@ INSERT INTO items VALUES (?, ?, ?, ?, ?) ON CONFLICT (key) DO UPDATE
 SET row_id = excluded.row_id, rank = excluded.rank, checksum = excluded.checksum, value = excluded.value
 WHERE NOT coalesce((rank, checksum) >= (excluded.rank, excluded.checksum), FALSE)
 """
+_MAX_ROW_ID = 2**40
 _SCRUB_ROW_COUNT = 100
 _SCRUB_BYTES_PER_SECOND = 500_000
 _DEFAULT_CHECKPOINT_PAGE_COUNT = 1000
@@ -100,14 +104,17 @@ class LedgerDatabase:
         self.snapshot: Snapshot | None = None
         self._session_id = b""
         self._last_row_id = 0
+        self._has_moved_file = False
         self._scrubbed_row_id = 0
+        self._file_scrubber, self._log_scrubber = FileScrubber(), FileScrubber()
         self._next_scrub_time = self._wave_end_time = 0.0
 
     def _connect(self) -> sqlite3.Connection:
         create_directory(self.path.parent)
         self.path.touch(mode=0o600)
-        # Closing any descriptor of the file releases SQLite's locks on it, so this one outlasts the connection.
-        self._file = self.path.open("rb", buffering=0)
+        # Closing any descriptor of the file releases SQLite's locks on it, so these outlast the connection.
+        self._file = self.path.open("r+b", buffering=0)
+        self._direct_file = open(open_direct(self.path), "rb", buffering=0)  # noqa: SIM115
         self._file_status = os.fstat(self._file.fileno())
         sync_path(self.path.parent)
         return sqlite3.connect(self.path, cached_statements=16)
@@ -142,6 +149,7 @@ class LedgerDatabase:
         if hasattr(self, "_connection"):
             self._connection.close()
             self._file.close()
+            self._direct_file.close()
 
     def is_new(self) -> bool:
         return not self.is_initialized and self._last_row_id == 0
@@ -189,7 +197,7 @@ class LedgerDatabase:
     def set_initialized(self) -> None:
         with self._connection:
             self._connection.execute("INSERT OR IGNORE INTO initialized VALUES (1)")
-        self.is_initialized = True
+        self.is_initialized, self._has_moved_file = True, False
 
     def discard_damage(self, row_id: int | None) -> None:
         """Remove the row `row_id`, or move the whole file aside, and close. The database is then uninitialized."""
@@ -204,7 +212,15 @@ class LedgerDatabase:
             # SQLite deletes the write-ahead log of an empty database, so a crash between these renames is safe.
             for suffix in ("", "-wal", "-shm"):
                 with contextlib.suppress(FileNotFoundError):
-                    Path(f"{self.path}{suffix}").replace(self.path.with_name(f"damaged.sqlite{suffix}"))
+                    Path(f"{self.path}{suffix}").replace(self.path.with_name(f"{_DAMAGED_FILE_NAME}{suffix}"))
+            self._has_moved_file = True
+
+    def salvage_items(self) -> None:
+        """Merge the intact rows of the file that this process has moved aside, if any."""
+        if self._has_moved_file:
+            items = _iterate_intact_items(self.path.with_name(_DAMAGED_FILE_NAME))
+            while page := list(itertools.islice(items, _SCRUB_ROW_COUNT)):
+                self.write_items(page)
 
     def write_items(self, items: list[LedgerItem]) -> None:
         """Merge `items` in one durable transaction, which also saves `peer_cursors`."""
@@ -299,10 +315,22 @@ class LedgerDatabase:
         values = [value for header in headers for value in (header.key, header.rank, header.checksum)]
         return [key for (key,) in self._connection.execute(query, values)]
 
+    def scrub_files(self) -> None:
+        """Compare the next part of the file and of its write-ahead log with the device, and repair it there."""
+        self._file_scrubber.scrub_part(self._file.fileno(), self._direct_file.fileno())
+        with (
+            contextlib.suppress(OSError),
+            open(f"{self.path}-wal", "r+b", buffering=0) as log,
+            open(open_direct(log.name), "rb", buffering=0) as direct_log,
+        ):
+            self._log_scrubber.scrub_part(log.fileno(), direct_log.fileno())
+
     def scrub_rows(self) -> None:
         """Verify the next few rows, and start again after the last. A pause follows a large row."""
         if time.monotonic() < self._next_scrub_time:
             return
+        if self._scrubbed_row_id == 0:
+            self._connection.execute("PRAGMA shrink_memory")  # SQLite's own cache would hide a damaged page.
         query = f"{_SELECT_ITEMS} WHERE row_id > ? ORDER BY row_id"
         with contextlib.closing(self._connection.execute(query, (self._scrubbed_row_id,))) as rows:
             page = _create_page(rows, _SCRUB_ROW_COUNT)
@@ -325,6 +353,24 @@ def read_intact_items(directory: Path, after_key: str) -> ItemPage:
             return ItemPage([], is_truncated=False)
         rows = connection.execute(f"{_SELECT_ITEMS} WHERE key > ? ORDER BY key", (after_key,))
         return _create_page(row for row in rows if _is_intact(LedgerItem(*row[1:])))
+
+
+def _iterate_intact_items(path: Path) -> Iterator[LedgerItem]:
+    """Read a corrupt database by single rows. After each error in a row, the next search skips 1% more row ids."""
+    query, row_id, skipped_count = f"{_SELECT_ITEMS} WHERE row_id > ? ORDER BY row_id LIMIT 1", 0, 1.0
+    with contextlib.closing(sqlite3.connect(f"{path.absolute().as_uri()}?mode=ro", uri=True)) as connection:
+        connection.text_factory = lambda data: data.decode(errors="replace")
+        while row_id < _MAX_ROW_ID:
+            try:
+                row = connection.execute(query, (row_id,)).fetchone()
+            except sqlite3.DatabaseError:
+                row_id, skipped_count = row_id + int(skipped_count), 1.01 * skipped_count
+                continue
+            if row is None:
+                return
+            row_id, skipped_count = max(row[0], row_id + 1), 1.0
+            if _is_intact(item := LedgerItem(*row[1:])):
+                yield item
 
 
 def _is_intact(item: LedgerItem) -> bool:

@@ -135,6 +135,7 @@ class LedgerNode:
             await self._catch_up()
             while self._damage is None:
                 self._database.check_file()  # A failure restarts the process, which then catches up.
+                self._database.scrub_files()
                 self._call_database(self._database.scrub_rows)
                 self._call_database(self._snapshots.close_expired_snapshot)
                 self._entry_reads.drop_old_entries()
@@ -166,6 +167,7 @@ class LedgerNode:
         database, member_names = self._database, {node.name for node in self._view.get_quorum().members}
         empty_names = [peer.name for peer, page in self._merged_peers.items() if not page.is_initialized]
         if not database.is_initialized and has_majority([self._name, *empty_names], member_names):
+            self._call_database(database.salvage_items)  # The peers may have lost their files too.
             for watermark in self._call_database(database.read_items, [WATERMARK_KEY]).items:
                 self._call_database(self._write_intact_items, [create_item(LOST_MAJORITY_KEY, watermark.rank, b"")])
 

@@ -1,6 +1,7 @@
 """The two backends of the ledger archive: a directory, which may be a network mount, and an S3 bucket."""
 
 import asyncio
+import errno
 import os
 import secrets
 from collections.abc import Callable
@@ -10,12 +11,17 @@ from typing import Protocol, TypeVar
 
 from expunge.config import S3Config
 from expunge.errors import UnavailableError
+from expunge.storage.disk.device_reads import read_from_device
 from expunge.storage.disk.durability import create_directory, sync_path, write_durably
 
 Result = TypeVar("Result")
 
 _THREAD_COUNT = 8
 _DIRECTORY_TIMEOUT_SECONDS = 20
+
+
+class DamagedFileError(UnavailableError):
+    """A file of the archive exists, but has a bad sector or invalid content."""
 
 
 class ArchiveFiles(Protocol):
@@ -31,7 +37,7 @@ class ArchiveFiles(Protocol):
         """Create or replace `key`, atomically and durably. Of its directories, only the innermost may be missing."""
 
     async def read_file(self, key: str) -> bytes:
-        """Return the content of `key`."""
+        """Return the stored content of `key`, never a cached one. A bad sector raises DamagedFileError."""
 
     async def list_names(self, directory: str) -> list[str]:
         """Return the names of the files in `directory`, which is empty if it does not exist."""
@@ -69,7 +75,15 @@ class DirectoryFiles:
         await self._run_in_thread(lambda: _write_file(self._root / key, data))
 
     async def read_file(self, key: str) -> bytes:
-        return await self._run_in_thread((self._root / key).read_bytes)
+        def read_stored_bytes() -> bytes:
+            try:
+                return bytes(read_from_device(self._root / key))
+            except OSError as error:
+                if error.errno == errno.EIO:
+                    raise DamagedFileError(f"the file {key} cannot be read: {error}") from error
+                raise
+
+        return await self._run_in_thread(read_stored_bytes)
 
     async def list_names(self, directory: str) -> list[str]:
         def list_directory() -> list[str]:

@@ -4,6 +4,7 @@ One location holds the archives of any number of clusters. Each is the directory
 the tombstone key. `migrations/old_archives.py` finds those of an earlier release. In that directory:
 
     claims/NUMBER_TOKEN                                    see `claims.py`
+    copies/DIRECTORY_NAME                                  see `json_files.py`
     markers/MARKER                                         empty; identifies this directory or bucket
     settings/id-rules                                      the IdRules of the tombstones, as JSON
     settings/layout                                        the ShardLayout of the entries, as JSON
@@ -39,8 +40,9 @@ from expunge.errors import InvariantError, UnavailableError
 from expunge.format_versions import LEDGER_ARCHIVE_FORMAT
 from expunge.formats import ErasureDetails, LedgerHead, Message
 from expunge.identity.claims import Claim, Incarnation
-from expunge.storage.archive.backends import ArchiveFiles
+from expunge.storage.archive.backends import ArchiveFiles, DamagedFileError
 from expunge.storage.archive.claims import ClaimDirectory
+from expunge.storage.archive.json_files import read_json, repair_json, write_json
 from expunge.storage.compression import compress_bytes, decompress_bytes, get_original_size
 from expunge.storage.ledger.client import get_entry_head, get_parent_head, get_record_order, paginate_erasures
 from expunge.storage.ledger.protocol import LedgerItem
@@ -244,21 +246,21 @@ class LedgerArchive:
         return await self._read_setting(_LAYOUT_NAME, ShardLayout)
 
     async def write_layout(self, layout: ShardLayout) -> None:
-        await self._files.write_file(self._get_setting_key(_LAYOUT_NAME), msgspec.json.encode(layout))
+        await write_json(self._files, self._get_setting_key(_LAYOUT_NAME), msgspec.json.encode(layout))
 
     async def read_id_rules(self) -> IdRules | None:
         """Return None for an archive of release 0.2.0."""
         return await self._read_setting(_ID_RULES_NAME, IdRules)
 
     async def write_id_rules(self, id_rules: IdRules) -> None:
-        await self._files.write_file(self._get_setting_key(_ID_RULES_NAME), msgspec.json.encode(id_rules))
+        await write_json(self._files, self._get_setting_key(_ID_RULES_NAME), msgspec.json.encode(id_rules))
 
     async def read_successor(self) -> ArchiveRecord | None:
         """Return the archive in which the cluster has continued. It is this one if the cluster has returned."""
         return await self._read_setting(_SUCCESSOR_NAME, ArchiveRecord)
 
     async def write_successor(self, record: ArchiveRecord) -> None:
-        await self._files.write_file(self._get_setting_key(_SUCCESSOR_NAME), msgspec.json.encode(record))
+        await write_json(self._files, self._get_setting_key(_SUCCESSOR_NAME), msgspec.json.encode(record))
 
     # Reading
 
@@ -309,14 +311,15 @@ class LedgerArchive:
         return covered_sequence < sequence
 
     async def read_block(self, block_index: int) -> ArchiveBlock:
+        """Here a file with a bad sector is damaged. Other reads fail, since a network mount's outage looks the same."""
         entry_names = [file.name for file in await self._list_entry_files(block_index)]
         items, damaged_keys = await self._read_values(
-            self._get_directory("entries", block_index), entry_names, LedgerItem
+            self._get_directory("entries", block_index), entry_names, LedgerItem, is_scrub=True
         )
         directory = self._get_directory("erasures", block_index)
         erasure_names = await self._files.list_names(directory)
         purge_times: dict[str, float] = {}
-        async for name, _, erasures in self._iterate_erasure_files(directory, erasure_names):
+        async for name, _, erasures in self._iterate_erasure_files(directory, erasure_names, is_scrub=True):
             if erasures is None:
                 damaged_keys.append(f"{directory}/{name}")
             for status in (details.status for details in erasures or ()):
@@ -328,8 +331,14 @@ class LedgerArchive:
         """Write the files that belong to no block again if they are missing or damaged, and return their number."""
         await self.check_marker(marker)  # Another directory may be mounted now.
         repaired_count = await self.write_link() + await self.claims.repair_claim(claim)
-        for name, value in ((_ID_RULES_NAME, id_rules), (_LAYOUT_NAME, layout)):
-            repaired_count += await self._repair_file(self._get_setting_key(name), msgspec.json.encode(value))
+        expected_data = {
+            _ID_RULES_NAME: msgspec.json.encode(id_rules),
+            _LAYOUT_NAME: msgspec.json.encode(layout),
+            _DISK_LIST_NAME: None,
+            _SUCCESSOR_NAME: None,
+        }
+        async with self._disk_list_lock:
+            repaired_count += await repair_json(self._files, f"{self.id}/settings", expected_data)
         if not await self._files.list_names(f"{self.id}/watermarks"):
             await self.write_watermark(self.version)
             repaired_count += 1
@@ -385,7 +394,7 @@ class LedgerArchive:
         """Record the committed `disk_list`, unless it is empty or this object has just written it."""
         async with self._disk_list_lock:
             if disk_list and disk_list != self._written_disk_list:
-                await self._files.write_file(self._get_setting_key(_DISK_LIST_NAME), disk_list)
+                await write_json(self._files, self._get_setting_key(_DISK_LIST_NAME), disk_list)
                 self._written_disk_list = disk_list
 
     async def write_reservation(self, first_version: int) -> None:
@@ -456,14 +465,6 @@ class LedgerArchive:
             return None
         return await read_json(self._files, self._get_setting_key(name), value_type)
 
-    async def _repair_file(self, key: str, data: bytes) -> int:
-        """Return the number of files that were written."""
-        directory, _, name = key.rpartition("/")
-        if name in await self._files.list_names(directory) and await self._files.read_file(key) == data:
-            return 0
-        await self._files.write_file(key, data)
-        return 1
-
     async def _list_numbers(self, directory: str) -> set[int]:
         return set(map(int, filter(str.isdecimal, await self._files.list_names(f"{self.id}/{directory}"))))
 
@@ -483,12 +484,12 @@ class LedgerArchive:
         return name
 
     async def _read_values(
-        self, directory: str, names: list[str], value_type: type[Value]
+        self, directory: str, names: list[str], value_type: type[Value], is_scrub: bool = False
     ) -> tuple[list[Value], list[str]]:
         """Return the values of the intact files, and the keys of the damaged ones."""
         values: list[Value] = []
         damaged_keys = []
-        async for name, data in self._iterate_files(directory, names):
+        async for name, data in self._iterate_files(directory, names, is_scrub):
             if (file_values := _decode_file(f"{directory}/{name}", data, value_type)) is None:
                 damaged_keys.append(f"{directory}/{name}")
             else:
@@ -496,19 +497,29 @@ class LedgerArchive:
         return values, damaged_keys
 
     async def _iterate_erasure_files(
-        self, directory: str, names: list[str]
+        self, directory: str, names: list[str], is_scrub: bool = False
     ) -> AsyncIterator[tuple[str, int, list[ErasureDetails] | None]]:
         """Yield the name, the uncompressed size and the records of each file, or None for those of a damaged one."""
-        async for name, data in self._iterate_files(directory, names):
+        async for name, data in self._iterate_files(directory, names, is_scrub):
             erasures = _decode_file(f"{directory}/{name}", data, ErasureDetails)
             size = len(data) if erasures is None else _get_uncompressed_size(data)
             yield name, size, erasures
             await pause_after_decoding(size)
 
-    async def _iterate_files(self, directory: str, names: list[str]) -> AsyncIterator[tuple[str, bytes]]:
+    async def _iterate_files(
+        self, directory: str, names: list[str], is_scrub: bool
+    ) -> AsyncIterator[tuple[str, bytes]]:
+        async def read_file(name: str) -> bytes:
+            try:
+                return await self._files.read_file(f"{directory}/{name}")
+            except DamagedFileError:
+                if is_scrub:
+                    return b""
+                raise
+
         for start in range(0, len(names), _CONCURRENT_READ_COUNT):
             group = names[start : start + _CONCURRENT_READ_COUNT]
-            contents = await asyncio.gather(*(self._files.read_file(f"{directory}/{name}") for name in group))
+            contents = await asyncio.gather(*map(read_file, group))
             for item in zip(group, contents, strict=True):
                 yield item
 
@@ -544,10 +555,3 @@ def _decode_file(key: str, data: bytes, value_type: type[Value]) -> list[Value] 
             content = stored.content if stored.format_version == _PLAIN_VERSION else decompress_bytes(stored.content)
             return msgpack.decode(content, type=list[value_type])  # type: ignore[valid-type]
     return None
-
-
-async def read_json(files: ArchiveFiles, key: str, value_type: type[Value]) -> Value:
-    try:
-        return msgspec.json.decode(await files.read_file(key), type=value_type)
-    except msgspec.DecodeError as error:
-        raise UnavailableError(f"the file {key} is damaged: {error}") from error

@@ -1,0 +1,30 @@
+# One damaged setting of the archive stops all acknowledgments
+
+Status: fixed.
+
+## Found by
+
+The independent, model-run test of buckets and archives.
+
+## How it showed
+
+With one bad sector in `settings/layout`, every erasure stayed `queued` after a failover, and nothing was served after a power loss.
+
+## Cause
+
+The scrub repaired the file only in an open archive, and opening it read the file. No scrub covered `successor` or `disks`.
+
+## Fix
+
+Each setting has a second copy with a digest, which is read if the file is damaged (`storage/archive/json_files.py`). The scrub repairs either from the other, and adds
+the copies to an archive of 0.8.0, which ignores them. Writing the file again from the configuration was rejected: a restore has no proof that its configuration is the
+archive's, and no configuration has the successor.
+
+## Cost
+
+One more write for each change of a setting, and one listing and up to six reads more for each scrubbed block.
+
+## Tests
+
+- `tests/storage/archive/test_damaged_files.py::test_damaged_setting_is_read_from_its_copy_and_repaired`
+- `tests/storage/archive/test_damaged_files.py::test_scrub_adds_the_copies_that_an_earlier_release_did_not_write`
