@@ -256,6 +256,11 @@ No program can decide these cases. Each entry has the argument.
 
 ## Fixed bugs
 
+- [`transformer` serves and trains from a damaged base](bugs/transformer-uses-damaged-base.md)
+- [The scrubs of the ledger and the archive read the page cache](bugs/ledger-scrubs-read-page-cache.md)
+- [A flipped bit in the version header ends all gateways](bugs/gateway-damaged-version-header.md)
+- [A damaged segment in the bucket is `healthy` until it is read](bugs/bucket-has-no-scrub.md)
+- [One damaged setting of the archive stops all acknowledgments](bugs/archive-damaged-setting-stops-cluster.md)
 - [A Kafka message's validity depends on its neighbors](bugs/kafka-validity-depends-on-neighbors.md)
 - [A Kafka message for one record erases the whole user](bugs/kafka-record-message-erases-whole-user.md)
 - [Later erasures never arrive behind a slow batch or an unfinished search](bugs/kafka-later-erasures-never-arrive.md)

@@ -11,9 +11,10 @@ from msgspec.structs import replace
 
 from expunge.catalog import create_default_catalog
 from expunge.config import Config, EnsembleConfig
+from expunge.data.objects.checksums import compute_checksum
 from expunge.data.records.placement import compute_shard_indexes
 from expunge.errors import DamagedIdError, UnavailableError
-from expunge.formats import EPOCH_SHIFT, VERSION_KEY, VersionHeader
+from expunge.formats import EPOCH_SHIFT, VERSION_CHECKSUM_KEY, VERSION_KEY, VersionHeader, VersionHistory
 from expunge.services.gateway import damaged_ids, id_scan
 from expunge.storage.metadata.sqlite_metadata import SqliteMetadataStore
 
@@ -111,6 +112,19 @@ async def test_other_sign_is_found_whichever_gateway_stored_it(create_cluster, e
     assert await search.needs_search([erased_id])
     assert await list_spellings(search, erased_id) == [other_id]
     assert await list_spellings(search, erased_id, other_id) == []
+
+
+@pytest.mark.parametrize("damaged_index", [0, 4])
+async def test_damaged_version_header_is_replaced_by_the_leaders_version(create_cluster, damaged_index):
+    cluster = create_cluster(has_checked_ids=True)
+    search, store = cluster.start_gateway(), SqliteMetadataStore(cluster.path)
+    search.scan._context.leader = SimpleNamespace(call=AsyncMock(return_value=VersionHistory(2**17, {}, {})))
+    header = bytearray(msgspec.msgpack.encode(VersionHeader(1 << EPOCH_SHIFT, [])))
+    checksum = msgspec.msgpack.encode(compute_checksum([header]))
+    header[damaged_index] ^= 0x80
+    await store.compare_and_write({}, {VERSION_KEY: bytes(header), VERSION_CHECKSUM_KEY: checksum})
+    await store.close()
+    assert (await search.scan.read_signs()).epoch == 0
 
 
 async def test_signs_are_known_again_after_a_recovery(create_cluster):

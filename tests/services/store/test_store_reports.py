@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from expunge.errors import UnavailableError
-from expunge.services.store import bucket_directory, bucket_verifier
+from expunge.services.store import bucket_directory, bucket_scrubber, bucket_verifier
 from expunge.storage.bucket import s3_client
 from expunge.storage.objects.client import ObjectLostError
 from tests.support.store_cluster import FAST_OPTIONS, put_shard, run_store_cluster
@@ -75,6 +75,15 @@ async def test_object_that_a_read_misses_in_the_bucket_is_lost_until_it_returns(
         await wait_until_async(lambda: cluster.last_polls["node-0"].lost_keys == (KEY,))
         mock_s3.objects[f"expunge/cluster/{KEY}"] = DATA
         await wait_until_async(lambda: not cluster.last_polls["node-0"].lost_keys)
+
+
+async def test_scrub_reports_a_damaged_object_in_the_bucket_that_nothing_reads(tmp_path, mock_s3, monkeypatch):
+    monkeypatch.setattr(bucket_scrubber, "MIN_PAUSE_SECONDS", 0.02)
+    options = dataclasses.replace(FAST_OPTIONS, scrub_pause_seconds=0.02)
+    async with run_store_cluster(tmp_path, 3, options, mock_s3.config) as cluster:
+        await commit_segment(cluster)
+        mock_s3.objects[f"expunge/cluster/{KEY}"] = bytes(len(DATA))
+        await wait_until_async(lambda: any(poll.lost_keys == (KEY,) for poll in cluster.last_polls.values()))
 
 
 @pytest.mark.parametrize("response", [(403, "AccessDenied"), (500, "InternalError")])

@@ -30,12 +30,14 @@ from expunge.data.records.id_repairs import list_intended_ids
 from expunge.data.records.ids import FREE_FORM_TYPES
 from expunge.data.tombstones.keys import derive_key
 from expunge.errors import ExpungeError, UnavailableError
-from expunge.formats import EPOCH_SHIFT, VERSION_KEY, Message, VersionHeader
+from expunge.formats import EPOCH_SHIFT, VERSION_CHECKSUM_KEY, VERSION_KEY, Message
+from expunge.protocol import GetVersionHistory
 from expunge.services.gateway.context import GatewayContext
 from expunge.services.gateway.grouping import GroupQueue
 from expunge.services.gateway.user_matches import UserReader
 from expunge.storage.metadata.backends import open_metadata_store
 from expunge.storage.metadata.interface import MetadataStore
+from expunge.storage.metadata.version_header import DamagedHeaderError, decode_version_header
 from expunge.training.shard_records import ShardReader
 
 logger = logging.getLogger(__name__)
@@ -153,8 +155,12 @@ class IdScan:
     async def _read_group(self, group: list[None]) -> list[StoredSigns]:
         # The scan writes the signs, so only a result from before the read shows that they are complete.
         result = self._result
-        header, *values = await (await self._open_store()).read([VERSION_KEY, *SIGN_KEYS.values()])
-        epoch = msgspec.msgpack.decode(header, type=VersionHeader).version >> EPOCH_SHIFT if header else 0
+        keys = [VERSION_KEY, VERSION_CHECKSUM_KEY, *SIGN_KEYS.values()]
+        header, checksum, *values = await (await self._open_store()).read(keys)
+        try:
+            epoch = decode_version_header(header, checksum).version >> EPOCH_SHIFT
+        except DamagedHeaderError:
+            epoch = (await self._context.leader.call(GetVersionHistory())).version >> EPOCH_SHIFT
         is_complete = (epoch == 0 and not self.has_unchecked_ids) or (result is not None and result.epoch == epoch)
         signs = frozenset(sign for sign, value in zip(SIGN_KEYS, values, strict=True) if value or not is_complete)
         if not is_complete:

@@ -3,8 +3,6 @@
 import asyncio
 import logging
 
-import msgspec
-
 from expunge.control.quorum.lease import Lease
 from expunge.control.state.deltas import Pages
 from expunge.control.versions.activation import VersionSnapshot
@@ -23,16 +21,13 @@ from expunge.services.predictor.committed_versions import EMPTY_PAGE
 from expunge.services.predictor.rounds import RoundRunner
 from expunge.services.predictor.versions import VersionLoader
 from expunge.storage.metadata.interface import MetadataReader
+from expunge.storage.metadata.version_header import decode_version_header
 
 logger = logging.getLogger(__name__)
 
 # A leader gets this long to send the version.
 READ_DELAY_SECONDS = 0.1
 READ_TIMEOUT_SECONDS = 2
-
-
-def decode_header(value: bytes | None) -> VersionHeader:
-    return VersionHeader(0, []) if value is None else msgspec.msgpack.decode(value, type=VersionHeader)
 
 
 async def read_version_pages(
@@ -44,9 +39,7 @@ async def read_version_pages(
     """
     keys = [EARLIER_VERSIONS_KEY, VERSION_CHECKSUM_KEY, VERSION_KEY, *map(get_voter_page_key, indexes)]
     earlier_value, header_checksum, header_value, *page_values = await store.read(keys)
-    if header_checksum not in (None, msgspec.msgpack.encode(compute_checksum([header_value or b""]))):
-        raise UnavailableError(f"{VERSION_KEY} does not match its checksum in the metadata store")
-    header, pages = decode_header(header_value), {}
+    header, pages = decode_version_header(header_value, header_checksum), {}
     for index, value in zip(indexes, page_values, strict=True):
         if header.page_checksums.get(index) not in (None, compute_checksum([value or b""])):
             raise UnavailableError(f"{get_voter_page_key(index)} does not match its checksum in the metadata store")

@@ -22,6 +22,7 @@ from expunge.services.identity import create_identity
 from expunge.services.leader_client import LeaderClient
 from expunge.services.secrets_state import find_reload_error
 from expunge.services.store.bucket_directory import BucketDirectory
+from expunge.services.store.bucket_scrubber import scrub_bucket
 from expunge.services.store.bucket_verifier import BucketVerifier
 from expunge.services.store.catalog_copy import CatalogWriter
 from expunge.services.store.concurrency import repeat_forever, run_until_stopped
@@ -221,6 +222,8 @@ class Store:
         verifier = BucketVerifier(directory, self._references, self._objects, self._repairer)
         for step in (verifier.verify_keys, self._repairer.check_index_and_peers):
             tasks.create_task(repeat_forever(step, self._options.repair_interval_seconds))
+        scrub = functools.partial(scrub_bucket, self._settings.node.name, self._references, self._objects)
+        tasks.create_task(repeat_forever(scrub, self._options.scrub_pause_seconds))
 
     async def _claim_prefix(self) -> None:
         assert self._prefix_claim is not None
