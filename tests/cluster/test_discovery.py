@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from expunge.cluster import dependencies, discovery
 from expunge.cluster.addresses import format_address, parse_node
 from expunge.cluster.credentials import generate_secrets, write_secrets
-from expunge.cluster.deployment import NodeOptions, resolve_node_deployment, store_deployment
+from expunge.cluster.deployment import NodeOptions, resolve_node_deployment, store_deployment, write_quorum_file
 from expunge.cluster.discovery import ArchiveState, Discovery, discover_nodes, plan_discovery
 from expunge.cluster.peer_reports import ExchangePeerReport, PeerReport, merge_nodes
 from expunge.cluster.ports import reserve_ports
@@ -237,3 +237,17 @@ def test_start_waits_while_dns_lacks_the_host_or_has_an_old_address(monkeypatch,
     monkeypatch.setattr(dependencies, "RETRY_DELAY_SECONDS", 0)
     dependencies.retry_until_available(lambda: check_own_address("a.example", "a.example"))
     assert not answers and "a.example does not resolve" in caplog.text
+
+
+def test_readdressed_node_is_checked_against_the_newer_quorum_of_its_peer(resolve_node):
+    old_nodes = tuple(NodeConfig(name, f"127.0.0.{index + 1}") for index, name in enumerate("abc"))
+    deployment = resolve_node(SEEDS_KEY, "a", NodeOptions(advertised_address="127.0.0.1"))
+    deployment = discovery._apply_discovery(deployment, Discovery(old_nodes))
+    store_deployment(deployment, "model-1")
+    write_quorum_file(deployment, Quorum(1, old_nodes), False)
+    moved = resolve_node(SEEDS_KEY, "a", NodeOptions(advertised_address="127.0.0.9"))
+    members = (old_nodes[2], NodeConfig("d", "127.0.0.4"), NodeConfig("e", "127.0.0.5"))
+    nodes = (moved.get_own_node(), *members)
+    assert discovery._apply_discovery(moved, Discovery(nodes, Quorum(13, members))).config.cluster.nodes == nodes
+    with pytest.raises(InvalidInputError, match="addresses of its quorum"):
+        discovery._apply_discovery(moved, Discovery(nodes))

@@ -2,6 +2,7 @@
 
 import shutil
 
+from tests.support.commands import run_expunge
 from tests.support.disks import create_canary, find_canary
 from tests.support.machines import MachineCluster
 from tests.support.system import create_records
@@ -68,3 +69,13 @@ def test_new_machine_replaces_a_dead_leader_and_the_old_volume_is_swept_when_it_
         cluster.launch_nodes("d")
         wait_until(lambda: "volume_returned" in [problem.code for problem in client.get_status().problems])
         wait_until(lambda: not find_canary(data_directory, "late"))
+
+
+def test_remove_node_moves_the_seat_of_a_running_member_before_it_exits(tmp_path):
+    with MachineCluster(tmp_path, node_names="abcd") as cluster, cluster.create_client() as client:
+        cluster.start_nodes()
+        wait_until(lambda: client.get_status().health == "healthy")
+        result = run_expunge("remove-node", "a", "--data-directory", cluster.get_data_directory("d"))
+        assert result.returncode == 0, result.stderr
+        assert "d" in client.get_status().quorum.members
+        wait_until(lambda: sorted(client.get_status().quorum.members) == ["b", "c", "d"])

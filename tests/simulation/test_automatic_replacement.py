@@ -144,9 +144,13 @@ class World:
             return  # No commit succeeds.
         if old.change is None:
             running_nodes = [member.record.node for member in membership.list_running_members(now)]
-            self.quorum = self.planner.plan_change(old, nodes, membership.list_storage_nodes(), running_nodes, now)
+            removed_names = [node.name for node in old.members if membership.is_removed(node.name)]
+            storage_nodes = membership.list_storage_nodes()
+            self.quorum = self.planner.plan_change(old, nodes, storage_nodes, running_nodes, now, removed_names)
             if (change := self.quorum.change) and change.action == "remove":
-                assert old.vacancy is None and now - self.contact_times[change.node] >= TIMEOUT_SECONDS
+                is_destroyed = all(item.node != change.node for item in self.machines.values())
+                assert old.vacancy is None
+                assert is_destroyed or now - self.contact_times[change.node] >= TIMEOUT_SECONDS
         elif (reverted := self.planner.plan_reversal(old, now)) != old:
             self.quorum = reverted
             self.counters["reversal"] += 1

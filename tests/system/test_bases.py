@@ -14,6 +14,7 @@ from tests.support.base_plug_ins import MODEL_NAME, write_base
 from tests.support.commands import run_expunge
 from tests.support.ensembles import build_ensemble, check_ensembles
 from tests.support.garage import format_s3_config
+from tests.support.machines import MachineCluster
 from tests.support.restores import run_backup, run_restore
 from tests.support.system import create_config, create_records, remove_users
 from tests.support.waiting import WAIT_SECONDS, wait_until
@@ -157,3 +158,30 @@ def test_ensemble_trains_only_in_a_slot_with_its_device_and_threads(start_cluste
             with pytest.raises(ConflictError, match="a worker cannot audit"):
                 client.audit_shard(0, ensemble="gpu")
     assert set(log_path.read_text().splitlines()) == {"cuda 3 7"}
+
+
+def test_empty_node_that_starts_without_a_leader_does_not_need_the_source(tmp_path):
+    source = write_base(tmp_path / "source", 0.25)
+    digest = compute_path_digest(source).hex()
+    model_table = f'[model]\nname = "{MODEL_NAME}"\noptions = {{ base = "{source}" }}\n'
+    with MachineCluster(tmp_path, extra_tables=model_table) as cluster:
+        cluster.start_nodes()
+        cluster.kill_nodes("c")
+        shutil.rmtree(source)
+        shutil.rmtree(cluster.get_data_directory("c"))
+        controllers = cluster.list_processes("controller", "ab")
+        assert len(controllers) == 2
+        for controller in controllers:
+            controller.suspend()
+        cluster.launch_nodes("c")
+        disk_id_path = cluster.get_data_directory("c") / "c/disk_id"
+        wait_until(lambda: disk_id_path.exists() or cluster.supervisors["c"].poll() is not None)
+        assert cluster.supervisors["c"].poll() is None
+        for controller in controllers:
+            controller.resume()
+        wait_until((cluster.get_data_directory("c") / "c/bases" / digest).is_dir)
+        wait_until(
+            lambda: (
+                cluster.supervisors["c"].poll() is None and (cluster.get_data_directory("c") / "cluster.json").exists()
+            )
+        )

@@ -18,13 +18,16 @@ def check_wait_seconds(wait_seconds: float) -> None:
         raise InvalidInputError(f"--wait-seconds must be at least 0, not {wait_seconds}")
 
 
-def wait_for_copies(client: Client, name: str, deadline: float, *, counts_down_nodes: bool) -> ClusterStatus:
+def wait_for_copies(
+    client: Client, name: str, deadline: float, *, counts_down_nodes: bool, awaits_quorum: bool = False
+) -> ClusterStatus:
     """With `counts_down_nodes`, also wait until the running nodes have the copies of those that are down."""
     print(f"Waiting until the members have the copies of {name}.", file=sys.stderr)
     last_line, last_line_time = "", time.monotonic()
     while True:
         status, problems = fetch_problems(client)
-        if not (problems := select_copying_problems(status, problems, counts_down_nodes)) and status:
+        changes = [problem for problem in problems if awaits_quorum and problem.code == "quorum_changing"]
+        if not (problems := select_copying_problems(status, problems, counts_down_nodes) + changes) and status:
             return status
         if time.monotonic() >= deadline:
             raise UnavailableError(

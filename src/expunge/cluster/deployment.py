@@ -572,7 +572,7 @@ def check_node_changes(deployment: Deployment) -> None:
         )
     checked_nodes = {node for node in nodes if has_fixed_nodes or deployment.node_name in (None, node.name)}
     has_moved = any(node.name in stored_names and node not in stored_nodes for node in checked_nodes)
-    members = quorum.members
+    members = max(quorum, deployment.peer_quorum or quorum, key=Quorum.get_rank).members
     # In a larger cluster, a node that keeps its address may only have missed the changes, and learns them later.
     if has_moved and len(set(members) & set(nodes)) < compute_majority_size(len(members)):
         addresses = [f"{node.name} at {node.host}:{node.base_port}" for node in members]

@@ -15,7 +15,9 @@ from expunge.catalog import DEFAULT_ENSEMBLE_ID, create_built_in_specification, 
 from expunge.cluster.deployment import Deployment, check_stored_model_version, read_model_version, store_deployment
 from expunge.cluster.launcher import Launcher
 from expunge.cluster.preparation import BaseAccess, prepare_model
+from expunge.cluster.quorum_synchronizer import fetch_quorum_records
 from expunge.errors import ExpungeError, InvalidInputError
+from expunge.models.bases import get_base_source
 from expunge.protocol import GetCatalog
 from expunge.services.leader_client import LeaderClient
 from expunge.transport.secrets_file import create_internal_pool
@@ -36,6 +38,9 @@ def prepare_deployment(
         model = prepare_model(specification, launcher, base_access)
         check_stored_model_version(deployment, model.version)
     except InvalidInputError as error:
+        if is_founding and get_base_source(specification.model) and asyncio.run(_has_founded_peer(deployment)):
+            # No leader has answered, but the cluster exists, so its stores have the base.
+            return prepare_deployment(deployment, launcher, is_new_cluster=False, is_joining=False)
         if not is_plug_in(specification) or is_founding:
             raise
         deployment = dataclasses.replace(deployment, model_error="", missing_model_error=str(error))
@@ -54,6 +59,13 @@ def prepare_deployment(
     deployment = dataclasses.replace(deployment, config=config)
     store_deployment(deployment, model.version)
     return dataclasses.replace(deployment, model_error=model.error, missing_model_error="")
+
+
+async def _has_founded_peer(deployment: Deployment) -> bool:
+    peers = [node for node in deployment.config.cluster.nodes if deployment.node_name not in (None, node.name)]
+    async with deployment.create_internal_pool() as pool:
+        records = await fetch_quorum_records(pool, deployment.read_quorum(), peers)
+    return any(record.is_bootstrapped() for record in records.values())
 
 
 async def check_promoted_model(deployment: Deployment) -> bool:

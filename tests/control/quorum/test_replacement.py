@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from expunge.config import NodeConfig, Quorum, QuorumChange
 from expunge.control.quorum.changes import advance_change, plan_request
-from expunge.control.quorum.replacement import PREPARATION_TIMEOUT_SECONDS, ReplacementPlanner
+from expunge.control.quorum.replacement import PREPARATION_TIMEOUT_SECONDS, ReplacementPlanner, find_awaited_seat
 
 TIMEOUT_SECONDS = 10
 
@@ -71,3 +71,63 @@ def test_stalled_addition_gives_way_to_another_node_unless_it_is_the_operators()
     reverted = planner.plan_reversal(prepared, PREPARATION_TIMEOUT_SECONDS)
     assert plan_change(planner, reverted, nodes, PREPARATION_TIMEOUT_SECONDS).change == QuorumChange("add", nodes[3])
     assert plan_request(prepared, "remove", "c2", {}, nodes).vacancy is None
+
+
+def list_immediate_changes(quorum, running_nodes, removed_names=(), dead_names=()):
+    """Return the changes that wait for no timeout. A removed node answers unless it is in `dead_names`."""
+    changes = []
+    while True:
+        removed_members = [node for node in quorum.members if node.name in {*removed_names} - {*dead_names}]
+        reachable_nodes = [*running_nodes, *removed_members]
+        planner = ReplacementPlanner(TIMEOUT_SECONDS)
+        quorum = planner.plan_change(quorum, reachable_nodes, running_nodes, running_nodes, 0, removed_names)
+        if quorum.change is None:
+            assert quorum.vacancy is quorum.next_vacancy is None
+            return ", ".join(changes)
+        changes.append(f"{quorum.change.action} {quorum.change.node.name}")
+        quorum = advance_change(advance_change(quorum))
+
+
+@pytest.mark.parametrize(
+    ("member_names", "running_names", "dead_names", "expected_changes"),
+    [
+        ("a1 b1 c1", "a1 b1 c2", [], "add c2, remove c1"),
+        ("a1 b1 c1", "a1 b1 c2", ["c1"], "remove c1, add c2"),
+        ("a1 b1 c1", "a1 b1", [], ""),
+        ("a1 b1 c1", "a1 a2 b1 b2", ["c1"], ""),
+        ("a1 b1 c1 c2", "a1 b1 c2 c3", [], "remove c1"),
+    ],
+)
+def test_seat_of_a_removed_node_moves_at_once(member_names, running_names, dead_names, expected_changes):
+    quorum = Quorum(1, create_nodes(member_names))
+    assert list_immediate_changes(quorum, create_nodes(running_names), ["c1"], dead_names) == expected_changes
+
+
+def test_seat_follows_its_node_to_a_new_address_at_once():
+    members = create_nodes("a1 b1 c1")
+    nodes = [*members[:2], replace(members[2], host="new-host")]
+    assert list_immediate_changes(Quorum(1, members), nodes) == "remove c1, add c1"
+
+
+def test_members_with_swapped_addresses_both_get_their_seats():
+    first, second, *others = members = create_nodes("a1 b1 c1 d1 e1")
+    nodes = [replace(first, host=second.host), replace(second, host=first.host), *others]
+    assert list_immediate_changes(Quorum(1, members), nodes) == "remove a1, remove b1, add a1, add b1"
+
+
+@pytest.mark.parametrize("name", ["c1", "c2"])
+def test_successor_awaits_the_seat_until_it_is_a_member(name):
+    members, (other_zone_node,) = create_nodes("a1 b1 c1"), create_nodes("a2")
+    node = NodeConfig(name, "new-host", zone="c")
+    quorum, nodes, planner = Quorum(1, members), [*members[:2], node, other_zone_node], ReplacementPlanner(1)
+    assert find_awaited_seat(quorum, node, [*members, node], True) is None
+    assert bool(find_awaited_seat(quorum, node, nodes, False)) == (name == "c1")
+    while node not in quorum.members:
+        assert find_awaited_seat(quorum, node, nodes, True) == members[2]
+        assert find_awaited_seat(quorum, other_zone_node, nodes, True) is None
+        quorum = (
+            advance_change(quorum)
+            if quorum.change
+            else planner.plan_change(quorum, nodes, nodes, nodes, quorum.generation, {"c1"} - {name})
+        )
+    assert find_awaited_seat(quorum, node, nodes, True) is None

@@ -125,10 +125,12 @@ def advance_change(quorum: Quorum) -> Quorum:
     """Return the record of the next stage of `quorum.change`."""
     assert quorum.change is not None
     if is_change_applied(quorum):
-        return replace(_create_next_record(quorum, None), vacancy=quorum.vacancy)
+        return replace(_create_next_record(quorum, None), vacancy=quorum.vacancy, next_vacancy=quorum.next_vacancy)
     members = tuple(node for node in quorum.list_nodes() if quorum.change.action == "add" or node != quorum.change.node)
-    vacancy = quorum.vacancy if quorum.change.action == "remove" else None
-    return replace(quorum.create_next_generation(members, quorum.change), vacancy=vacancy)
+    record = quorum.create_next_generation(members, quorum.change)
+    if quorum.change.action == "add":
+        return replace(record, vacancy=quorum.next_vacancy)
+    return replace(record, vacancy=quorum.vacancy, next_vacancy=quorum.next_vacancy)
 
 
 def create_quorum_status(progress: QuorumProgress) -> QuorumStatus:

@@ -1,8 +1,12 @@
-"""Decides when a running node takes the seat of a dead member of the quorum. It performs no I/O.
+"""Decides when a running node takes the seat of a member of the quorum. It performs no I/O.
+
+A silent member is replaced after a timeout. One that runs at another address, or that `remove-node` has removed, will
+not return, and is replaced at once.
 
 A replacement is two ordinary changes of `changes.py`, so each needs a majority. The dead member is removed first,
 because a new one may have its name or its address. `Quorum.vacancy` is committed with the removal, so any leader
-continues with the addition, and no other member is removed before that.
+continues with the addition, and no other member is removed before that, unless it has the successor's address.
+A removed node that still runs leaves after its successor has joined.
 """
 
 import contextlib
@@ -37,30 +41,56 @@ class ReplacementPlanner:
         nodes: Sequence[NodeConfig],
         running_nodes: Collection[NodeConfig],
         now: float,
+        removed_names: Collection[str] = (),
     ) -> Quorum:
         """Return the record to commit, or `quorum`, which has no change in progress.
 
         `reachable_members` have just answered a probe. `nodes` are all that hold copies, with their current zones.
+        `removed_names` are the members that `remove-node` has removed from `nodes`.
         """
-        self._failure_times = {
-            node: self._failure_times.get(node, now) for node in quorum.members if node not in reachable_members
-        }
         current_nodes = {node: node for node in nodes}
         members = [current_nodes.get(node, node) for node in quorum.members]
         spares = [node for node in running_nodes if node not in members]
-        if quorum.vacancy:
-            successors = rank_successors(members, quorum.vacancy, spares)
-            for node in sorted(successors, key=self._reverted_counts.__getitem__):
-                with contextlib.suppress(InvalidInputError):
-                    added = plan_request(quorum, "add", node.name, {node.name: node}, [node])
-                    return replace(added, vacancy=quorum.vacancy)
+        # The old address may lead to the same machine, which runs no process of the quorum.
+        moved_names = {node.name for node in spares} & {member.name for member in members}
+        reachable_members = [node for node in reachable_members if node.name not in moved_names]
+        self._failure_times = {
+            node: self._failure_times.get(node, now) for node in members if node not in reachable_members
+        }
+        leaving_members = [
+            member
+            for member in members
+            if member.name in (*moved_names, *removed_names)
+            or now - self._failure_times.get(member, now) >= self._timeout_seconds
+        ]
+        if vacancy := quorum.vacancy:
+            successors = rank_successors(members, vacancy, spares)
+            if record := self._plan_addition(quorum, successors):
+                return replace(record, vacancy=vacancy, next_vacancy=quorum.next_vacancy)
+            addresses = {(node.host, node.base_port) for node in successors}
+            for member in () if quorum.next_vacancy else leaving_members:
+                is_blocking = (member.host, member.base_port) in addresses
+                if is_blocking and (record := _plan_removal(quorum, member, reachable_members)):
+                    return replace(record, vacancy=vacancy, next_vacancy=member)
             return quorum
-        for member in members:
-            is_dead = now - self._failure_times.get(member, now) >= self._timeout_seconds
-            if is_dead and rank_successors(members, member, spares):
-                with contextlib.suppress(InvalidInputError):
-                    return replace(plan_request(quorum, "remove", member.name, {}, reachable_members), vacancy=member)
+        for member in leaving_members:
+            successors = rank_successors(members, member, spares)
+            if member.name in removed_names and len(members) % 2 == 0:
+                # Its successor has joined, or one member fewer tolerates as many failures.
+                if record := _plan_removal(quorum, member, reachable_members):
+                    return record
+            elif member in reachable_members:
+                if record := self._plan_addition(quorum, successors):
+                    return replace(record, vacancy=member)
+            elif successors and (record := _plan_removal(quorum, member, reachable_members)):
+                return replace(record, vacancy=member)
         return quorum
+
+    def _plan_addition(self, quorum: Quorum, successors: Sequence[NodeConfig]) -> Quorum | None:
+        for node in sorted(successors, key=self._reverted_counts.__getitem__):
+            with contextlib.suppress(InvalidInputError):
+                return plan_request(quorum, "add", node.name, {node.name: node}, [node])
+        return None
 
     def plan_reversal(self, quorum: Quorum, now: float) -> Quorum:
         """Return the record to commit, or `quorum`, which has a change in progress. An operator's is never reverted."""
@@ -73,5 +103,31 @@ class ReplacementPlanner:
         if not quorum.vacancy or is_change_applied(quorum) or not is_overdue:
             return quorum
         self._reverted_counts[quorum.change.node] += 1
-        vacancy = quorum.vacancy if quorum.change.action == "add" else None
-        return replace(quorum.create_next_generation(quorum.members, None), vacancy=vacancy)
+        record = quorum.create_next_generation(quorum.members, None)
+        if quorum.change.action == "add":
+            return replace(record, vacancy=quorum.vacancy, next_vacancy=quorum.next_vacancy)
+        return replace(record, vacancy=quorum.vacancy if quorum.next_vacancy else None)
+
+
+def _plan_removal(quorum: Quorum, member: NodeConfig, reachable_members: Collection[NodeConfig]) -> Quorum | None:
+    with contextlib.suppress(InvalidInputError):
+        return plan_request(quorum, "remove", member.name, {}, reachable_members)
+    return None
+
+
+def find_awaited_seat(
+    quorum: Quorum, node: NodeConfig, nodes: Collection[NodeConfig], has_replacement: bool
+) -> NodeConfig | None:
+    """Return the former member whose seat `node` may have to take. `nodes` are all that hold copies.
+
+    Without `has_replacement`, the operator chooses successors, so only a seat with the node's own name counts.
+    """
+    if node in quorum.members:
+        return None
+    current_nodes = {item: item for item in nodes}
+    members = [current_nodes.get(member, member) for member in quorum.members]
+    spares = [item for item in nodes if item not in members]
+    for seat in filter(None, (quorum.vacancy, *(member for member in members if member not in current_nodes))):
+        if (has_replacement or seat.name == node.name) and node in rank_successors(members, seat, spares):
+            return seat
+    return None

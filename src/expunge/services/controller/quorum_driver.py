@@ -68,6 +68,7 @@ class QuorumDriver:
         self._has_work = asyncio.Event()
         # No node is removed from the cluster while it is being chosen for a seat.
         self._seat_lock = asyncio.Lock()
+        self._planner = ReplacementPlanner(self._cluster.replacement_timeout_seconds)
 
     def get_progress(self) -> QuorumProgress:
         quorum = self._view.get_quorum()
@@ -83,6 +84,10 @@ class QuorumDriver:
                 if any(node.name == request.name for node in quorum.list_nodes()):
                     raise ConflictError(f"{request.name} has a seat in the quorum: repeat `expunge drain` to move it")
             await submit(request)
+        if any(node.name == request.name for node in self._view.get_quorum().members):
+            # The caller's next status then shows the change. After a failure, the next step starts it.
+            with contextlib.suppress(ExpungeError):
+                await self._commit_replacement(machine, *await self._read_quorum())
 
     async def handle_request(self, request: ChangeQuorum, machine: ControlMachine) -> QuorumProgress:
         async with self._seat_lock:
@@ -92,6 +97,9 @@ class QuorumDriver:
         stored_data, quorum = await self._read_quorum()
         if request.generation not in (None, quorum.generation):
             raise StateChangedError(f"the quorum has generation {quorum.generation}, and not {request.generation}")
+        has_seat = any(node.name == request.name for node in quorum.list_nodes())
+        if request.action == "remove" and not has_seat and machine.membership.is_removed(request.name):
+            return self.get_progress()  # Its removal from the cluster has moved the seat.
         nodes = {node.name: node for node in (*self._cluster.nodes, *quorum.members)}
         nodes |= {node.name: node for node in machine.membership.list_storage_nodes()}
         # During a change, a request only waits for it or reverts it, whichever nodes answer.
@@ -99,6 +107,8 @@ class QuorumDriver:
         unreachable_names: dict[Service, set[str]] = {}
         if quorum.change is None:
             reachable_nodes, unreachable_names = await self._probe_nodes(quorum, set(nodes.values()))
+        # The old address of a member may still lead to its machine.
+        reachable_nodes = {node: item for node, item in reachable_nodes.items() if nodes.get(node.name, node) == node}
         conflict = machine.membership.describe_name_conflict(request.name, machine.now)
         if conflict and request.action == "add":
             is_running = nodes.get(request.name) in reachable_nodes
@@ -132,13 +142,13 @@ class QuorumDriver:
 
     async def run_steps(self, machine: ControlMachine, announce_quorum: Callable[[Quorum], Awaitable[None]]) -> None:
         """Run for one term. `announce_quorum` passes a record to `machine`, which sends it to the grantors."""
-        planner = ReplacementPlanner(self._cluster.replacement_timeout_seconds)
+        self._planner = ReplacementPlanner(self._cluster.replacement_timeout_seconds)
         while True:
             self._has_work.clear()
             try:
                 stored_data, quorum = await self._read_quorum()
                 await announce_quorum(quorum)
-                self._wait_reason = await self._run_step(machine, planner, stored_data, quorum)
+                self._wait_reason = await self._run_step(machine, stored_data, quorum)
             except ExpungeError as error:
                 self._wait_reason = str(error)
             is_idle = self._wait_reason is None
@@ -151,9 +161,7 @@ class QuorumDriver:
         if self._etcd is not None:
             await self._etcd.close()
 
-    async def _run_step(
-        self, machine: ControlMachine, planner: ReplacementPlanner, stored_data: bytes | None, quorum: Quorum
-    ) -> str | None:
+    async def _run_step(self, machine: ControlMachine, stored_data: bytes | None, quorum: Quorum) -> str | None:
         """Commit the next stage of the current change, or return what it waits for."""
         epoch = machine.versions.header.version >> EPOCH_SHIFT
         is_outdated = quorum.history_number < epoch or quorum.incarnation.number < self.incarnation.number
@@ -169,7 +177,7 @@ class QuorumDriver:
         is_first_generation = quorum.generation <= FIRST_QUORUM_GENERATION
         if quorum.get_rank() > self._published_rank:
             await self._publish_quorum(quorum, [] if is_first_generation else machine.membership.list_storage_nodes())
-        if await self._commit_replacement(machine, planner, stored_data, quorum):
+        if await self._commit_replacement(machine, stored_data, quorum):
             return None
         if is_first_generation:
             return None
@@ -189,20 +197,20 @@ class QuorumDriver:
         await self._commit_quorum(stored_data, advance_change(quorum))
         return None
 
-    async def _commit_replacement(
-        self, machine: ControlMachine, planner: ReplacementPlanner, stored_data: bytes | None, quorum: Quorum
-    ) -> bool:
-        """Return whether `planner` had a record to commit."""
+    async def _commit_replacement(self, machine: ControlMachine, stored_data: bytes | None, quorum: Quorum) -> bool:
+        """Return whether the planner had a record to commit."""
         if self._settings.is_local_cluster or not self._cluster.replacement_timeout_seconds:
             return False
         reports = {} if quorum.change else await self._call_supervisors(quorum.members, quorum)
         async with self._seat_lock:
             membership, now = machine.membership, time.monotonic()
             if quorum.change:
-                next_quorum = planner.plan_reversal(quorum, now)
+                next_quorum = self._planner.plan_reversal(quorum, now)
             else:
                 running_nodes = [member.record.node for member in membership.list_running_members(now)]
-                next_quorum = planner.plan_change(quorum, reports, membership.list_storage_nodes(), running_nodes, now)
+                removed_names = [node.name for node in quorum.members if membership.is_removed(node.name)]
+                nodes = membership.list_storage_nodes()
+                next_quorum = self._planner.plan_change(quorum, reports, nodes, running_nodes, now, removed_names)
             if next_quorum != quorum:
                 await self._commit_quorum(stored_data, next_quorum)
         return next_quorum != quorum

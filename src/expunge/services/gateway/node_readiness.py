@@ -2,8 +2,10 @@
 
 import asyncio
 import contextlib
+from collections.abc import Callable, Sequence
 
-from expunge.config import FIRST_QUORUM_GENERATION, ProcessSettings, Quorum
+from expunge.config import FIRST_QUORUM_GENERATION, NodeConfig, ProcessSettings, Quorum
+from expunge.control.quorum.replacement import find_awaited_seat
 from expunge.errors import UnavailableError
 from expunge.services.controller.quorum_probe import find_unreachable_names
 from expunge.storage.objects.protocol import GetCatchUpWaitReason
@@ -16,8 +18,10 @@ STORE_TIMEOUT_SECONDS = 2
 
 
 class NodeReadiness:
-    def __init__(self, settings: ProcessSettings) -> None:
+    def __init__(self, settings: ProcessSettings, list_nodes: Callable[[], Sequence[NodeConfig]]) -> None:
+        """`list_nodes` returns the nodes that hold copies, as the leader last reported them."""
         self._settings = settings
+        self._list_nodes = list_nodes
         self._store_wait_reason: str | None = "its store has not answered"
         self._quorum_wait_reason: str | None = "its processes of the quorum have not answered"
 
@@ -44,6 +48,14 @@ class NodeReadiness:
         services = {"ledger", "grantor", *settings.node_roles}
         # An empty node knows the members only once its peers have answered, and its store joins later than that.
         while self._store_wait_reason:
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+        has_replacement = bool(settings.config.cluster.replacement_timeout_seconds)
+        while not settings.is_local_cluster and find_awaited_seat(
+            view.get_quorum(), settings.node, self._list_nodes(), has_replacement
+        ):
+            self._quorum_wait_reason = "a vacated seat of the quorum has not moved to it"
+            if not has_replacement:
+                self._quorum_wait_reason += ": run `expunge quorum add` with its name"
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
         async with contextlib.AsyncExitStack() as resources:
             etcd = None
