@@ -8,14 +8,15 @@ from pathlib import Path
 
 import pytest
 
-from expunge.cluster.credentials import write_certificates
+from expunge.cluster.credentials import generate_secrets, write_certificates
 from expunge.cluster.ports import reserve_ports
-from expunge.config import NodeConfig, TlsConfig
+from expunge.config import Config, NodeConfig, ProcessSettings, TlsConfig
 from expunge.errors import ExpungeError, InvalidInputError, NotLeaderError, UnauthorizedError, UnavailableError
 from expunge.protocol import GetLedgerHead, JobAssignment, PollJobs, ReleasePin, RemoveNode, RequestAudit
 from expunge.transport import rpc
 from expunge.transport.frames import FrameProtocol, encode_body
 from expunge.transport.rpc import BulkRead, BulkRequest, Ping, RpcPool, RpcServer
+from expunge.transport.secrets_file import create_internal_pool, create_internal_server
 from tests.support.waiting import wait_until_async
 
 HOST = "127.0.0.1"
@@ -327,3 +328,21 @@ async def test_new_token_replaces_the_connection_and_a_retired_one_ends_it(servi
         assert await open_call == 7
         with pytest.raises(UnauthorizedError):
             await outdated_pool.call(HOST, service.port, request, 30)
+
+
+async def test_connection_that_reaches_another_node_is_closed_before_any_call(port: int) -> None:
+    handled_requests = []
+
+    async def record_request(request: ReleasePin) -> None:
+        handled_requests.append(request)
+
+    node = NodeConfig("a", HOST)
+    settings = ProcessSettings(role="ledger", node=node, node_directory="", config=Config(), secrets=generate_secrets())
+    server = create_internal_server(settings, {ReleasePin: record_request})
+    await server.start(HOST, port)
+    async with create_internal_pool(settings) as pool:
+        with pytest.raises(UnavailableError):
+            await pool.call("localhost", port, ReleasePin(1), 30)
+        await pool.call(HOST, port, ReleasePin(2), 30)
+    await server.close()
+    assert handled_requests == [ReleasePin(2)]

@@ -9,12 +9,12 @@ from expunge.cluster.bucket_confirmation import BucketConfirmer
 from expunge.cluster.deployment import Deployment
 from expunge.cluster.etcd.start_counters import ExchangeCounter, GetMemberState
 from expunge.cluster.peer_reports import ExchangePeerReport, PeerReport, create_peer_report
-from expunge.cluster.quorum_synchronizer import QuorumSynchronizer
+from expunge.cluster.quorum_synchronizer import PEER_TIMEOUT_SECONDS, QuorumSynchronizer
 from expunge.config import NodeConfig
 from expunge.errors import UnavailableError
 from expunge.services.peer_storage import GetStorageReport, StorageReport, create_storage_report
 from expunge.services.secrets_state import GetSecretsState, SecretsState
-from expunge.storage.quorum_view import DeclareDiskCurrent, ExchangeQuorum, SupervisorReport
+from expunge.storage.quorum_view import DeclareDiskCurrent, ExchangeQuorum, FindStartId, SupervisorReport
 from expunge.transport.rpc import RpcServer
 from expunge.transport.secrets_file import compute_secrets_fingerprint, watch_accepted_tokens
 
@@ -38,7 +38,21 @@ async def serve_supervisor_port(
     async def exchange_quorum(request: ExchangeQuorum) -> SupervisorReport:
         await synchronizer.receive_quorum(request.quorum)
         etcd = find_etcd(node)
-        return SupervisorReport(node.name, synchronizer.quorum, etcd.wait_reason if etcd else None)
+        return SupervisorReport(node.name, synchronizer.quorum, etcd.wait_reason if etcd else None, deployment.start_id)
+
+    async def find_start_id(request: FindStartId) -> str:
+        async with deployment.create_internal_pool() as pool:
+            exchange = ExchangeQuorum(synchronizer.quorum)
+            reports = await pool.call_nodes([request.node], "supervisor", exchange, PEER_TIMEOUT_SECONDS)
+        return reports[request.node].start_id if reports else ""
+
+    def accepts_host(host: str) -> bool:
+        """A seed may be any alias of this node, so only the hosts of the other members are refused."""
+        return host == node.host or all(
+            member.host != host
+            for member in synchronizer.quorum.list_nodes()
+            if member.name != node.name and member.base_port == node.base_port
+        )
 
     def check_nodes_can_join() -> None:
         if deployment.node_name is None:
@@ -67,6 +81,7 @@ async def serve_supervisor_port(
         deployment.config.cluster.tls,
         {
             ExchangeQuorum: exchange_quorum,
+            FindStartId: find_start_id,
             ExchangePeerReport: get_peer_report,
             GetStorageReport: get_storage_report,
             GetSecretsState: get_secrets_state,
@@ -75,6 +90,7 @@ async def serve_supervisor_port(
             ExchangeCounter: lambda request: get_etcd().counters.handle_exchange(request),
             GetMemberState: lambda _: get_etcd().read_member_state(),
         },
+        accepts_host,
     )
     try:
         await server.start(deployment.listen_host or node.host, node.get_port("supervisor"))

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import msgspec
 
-from expunge.config import ProcessSettings, Quorum
+from expunge.config import NodeConfig, ProcessSettings, Quorum
 from expunge.format_versions import QUORUM_FILE_FORMAT
 from expunge.formats import Message
 from expunge.protocol import Request
@@ -31,12 +31,20 @@ class SupervisorReport(Message, frozen=True):
     quorum: Quorum
     # Why the node's managed etcd member has not started.
     etcd_wait_reason: str | None = None
+    # Empty before 0.9.0.
+    start_id: str = ""
 
 
 class ExchangeQuorum(Request[SupervisorReport], frozen=True):
     """A supervisor stores `quorum` durably if it is newer than its own."""
 
     quorum: Quorum
+
+
+class FindStartId(Request[str], frozen=True):
+    """Return the `start_id` that a new connection to the address of `node` finds, or an empty string."""
+
+    node: NodeConfig
 
 
 class DeclareDiskCurrent(Request[None], frozen=True):

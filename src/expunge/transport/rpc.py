@@ -1,7 +1,8 @@
 """Multiplexed calls between processes, over TCP or TLS.
 
-The first frame of a connection carries the framing version and the token. A timeout or a disconnection cancels
-only the handler of a BulkRead, so UnavailableError means that the request may have been applied.
+The first frame of a connection carries the framing version and the token. The second names the host that the client
+meant, because an outdated DNS answer may lead to another node. A timeout or a disconnection cancels only the handler
+of a BulkRead, so UnavailableError means that the request may have been applied.
 """
 
 import asyncio
@@ -56,6 +57,9 @@ _PROTOCOL_MISMATCH_MESSAGE = (
 # See `Secrets.bind_to_cluster`.
 _TOKEN_MISMATCH_MESSAGE = "the [cluster] id or the internal token differs"
 _HANDSHAKE_CALL_ID = 0
+# No client awaits a reply to the second frame, which 0.8.0 answers with an error.
+_HOST_CALL_ID = 1
+_HOST_LABEL = "host"
 # The label of the frame with which a client abandons a BulkRead.
 _CANCEL_LABEL = "cancel"
 _HANDSHAKE_TIMEOUT_SECONDS = 30
@@ -113,23 +117,36 @@ def _create_reply_decoder(request_type: type) -> msgspec.msgpack.Decoder[Any]:
 class _Permission(NamedTuple):
     list_tokens: Callable[[], Sequence[str]]
     routes: _Routes
+    accepts_host: Callable[[str], bool] | None
 
 
 class RpcServer:
     """Dispatches each request to the handler of its class. A handler is a coroutine function or returns a Future."""
 
     def __init__(
-        self, tokens: AcceptedTokens, tls: TlsConfig | None, handlers: Mapping[type[Request[Any]], Handler]
+        self,
+        tokens: AcceptedTokens,
+        tls: TlsConfig | None,
+        handlers: Mapping[type[Request[Any]], Handler],
+        accepts_host: Callable[[str], bool] | None = None,
     ) -> None:
-        """A client may present any one of `tokens`. There are two while the internal token is being rotated."""
+        """A client may present any one of `tokens`. There are two while the internal token is being rotated.
+
+        Its connection is closed unless `accepts_host` is None, or accepts the host that the client meant.
+        """
         self.connections: set[_ServerConnection] = set()
         self._context = create_server_context(tls)
         self._permissions: list[_Permission] = []
         self._tasks: set[asyncio.Future[Any]] = set()
         self._server: Listener | None = None
-        self.add_tokens(tokens, handlers)
+        self.add_tokens(tokens, handlers, accepts_host)
 
-    def add_tokens(self, tokens: AcceptedTokens, handlers: Mapping[type[Request[Any]], Handler]) -> None:
+    def add_tokens(
+        self,
+        tokens: AcceptedTokens,
+        handlers: Mapping[type[Request[Any]], Handler],
+        accepts_host: Callable[[str], bool] | None = None,
+    ) -> None:
         """Let a client that presents one of `tokens` call `handlers` and Ping, and nothing else."""
         routes: _Routes = {
             request_type.__name__: (msgspec.msgpack.Decoder(request_type), handler)
@@ -137,7 +154,7 @@ class RpcServer:
         }
         routes[Ping.__name__] = (msgspec.msgpack.Decoder(Ping), _answer_ping)
         list_tokens = tokens if callable(tokens) else lambda: [tokens] if isinstance(tokens, str) else tokens
-        self._permissions.append(_Permission(list_tokens, routes))
+        self._permissions.append(_Permission(list_tokens, routes, accepts_host))
 
     def find_permission(self, token: memoryview) -> _Permission | None:
         for permission in self._permissions:
@@ -217,6 +234,11 @@ class _ServerConnection(FrameProtocol):
             return
         if label == _CANCEL_LABEL:
             self._cancel_read(call_id)
+            return
+        if label == _HOST_LABEL:
+            accepts_host = self._permission.accepts_host
+            if accepts_host and not accepts_host(str(body, "utf-8", "replace")):
+                self._refuse_client("this address leads to a node that advertises another host")
             return
         try:
             future, is_read = self._server.start_handler(self._permission.routes, label, body)
@@ -319,7 +341,7 @@ class _ClientConnection(FrameProtocol):
         self.is_in_handshake = False
         self._may_send = asyncio.Event()
         self._replies: dict[int, asyncio.Future[tuple[str, memoryview] | None]] = {}
-        self._last_call_id = _HANDSHAKE_CALL_ID
+        self._last_call_id = _HOST_CALL_ID
         # The `read_count` at the last call, and the time of the first call since which it has not changed.
         self._call_read_count, self._silence_start_time = -1, 0.0
         self._connect_task = asyncio.create_task(self._open_transport(host, port, context))
@@ -344,6 +366,7 @@ class _ClientConnection(FrameProtocol):
         super().connection_made(transport)
         _enable_keepalive(transport.get_extra_info("socket"))
         self.send_frame(_HANDSHAKE_CALL_ID, _HANDSHAKE_LABEL, [self.token.encode()])
+        self.send_frame(_HOST_CALL_ID, _HOST_LABEL, [self.route[0].encode()])
         self._may_send.set()
 
     def connection_lost(self, exc: Exception | None) -> None:

@@ -109,5 +109,6 @@ def create_internal_pool(settings: ProcessSettings) -> RpcPool:
 
 
 def create_internal_server(settings: ProcessSettings, handlers: Mapping[type[Request[Any]], Handler]) -> RpcServer:
-    """Return a server that accepts the current values of `internal_token`."""
-    return RpcServer(watch_accepted_tokens(watch_secrets(settings)), settings.config.cluster.tls, handlers)
+    """Return a server that accepts the current values of `internal_token`, from clients that mean this node."""
+    tokens = watch_accepted_tokens(watch_secrets(settings))
+    return RpcServer(tokens, settings.config.cluster.tls, handlers, lambda host: host == settings.node.host)

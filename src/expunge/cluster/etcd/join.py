@@ -10,7 +10,7 @@ from collections.abc import Mapping
 import msgspec
 
 from expunge.cluster.etcd.version import check_joining_version, parse_etcd_version, read_etcd_version
-from expunge.cluster.quorum_synchronizer import QuorumSynchronizer
+from expunge.cluster.quorum_synchronizer import PEER_TIMEOUT_SECONDS, QuorumSynchronizer
 from expunge.config import ProcessSettings, Quorum, QuorumChange
 from expunge.errors import UnavailableError
 from expunge.storage.metadata.etcd_connection import EtcdConnection, get_managed_url
@@ -22,7 +22,8 @@ from expunge.storage.metadata.etcd_members import (
     remove_etcd_member,
 )
 from expunge.storage.metadata.etcd_metadata import EtcdMetadataStore
-from expunge.storage.quorum_view import QUORUM_KEY
+from expunge.storage.quorum_view import QUORUM_KEY, FindStartId
+from expunge.transport.rpc import RpcPool
 
 
 def select_joining_members(
@@ -45,6 +46,14 @@ def select_joining_members(
     return member_lists[min(member_lists)] if current_urls else None
 
 
+async def check_address_is_own(settings: ProcessSettings, quorum: Quorum, pool: RpcPool) -> None:
+    """A replaced machine that returns would expel its successor. Only a peer's lookup counts, as hosts files differ."""
+    peers = [node for node in quorum.members if node != settings.node]
+    start_ids = await pool.call_nodes(peers, "supervisor", FindStartId(settings.node), 2 * PEER_TIMEOUT_SECONDS)
+    if set(start_ids.values()) - {"", settings.start_id}:
+        raise UnavailableError(f"its peers reach another machine at {settings.node.host}: stop the replaced one")
+
+
 async def register_empty_member(
     settings: ProcessSettings, synchronizer: QuorumSynchronizer, peers: EtcdConnection
 ) -> None:
@@ -62,6 +71,7 @@ async def register_empty_member(
     version = await asyncio.to_thread(read_etcd_version)
     check_joining_version(version, list(map(parse_etcd_version, versions)))
 
+    await check_address_is_own(settings, synchronizer.quorum, synchronizer.pool)
     peer_url = get_managed_url(settings.node, "etcd_peer")
     for member in await list_etcd_members(peers):
         if member.peer_url == peer_url:
