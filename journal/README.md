@@ -256,6 +256,14 @@ No program can decide these cases. Each entry has the argument.
 
 ## Fixed bugs
 
+- [Swapped addresses deadlock the automatic replacement](bugs/swapped-addresses-block-replacement.md)
+- [After stale DNS, peers call the wrong node for good](bugs/stale-dns-misroutes-connections.md)
+- [A rollout that follows the probes loses the quorum for good](bugs/rollout-by-probes-loses-quorum.md)
+- [A replaced machine and its successor expel each other from etcd](bugs/replaced-machine-expels-successor-from-etcd.md)
+- [A readdressed node that missed two quorum changes cannot start](bugs/readdressed-node-cannot-start.md)
+- [An empty node that starts while no leader answers needs the base's source](bugs/joining-node-needs-source-of-base.md)
+- [`helm upgrade` stops a pod while another is down](bugs/helm-upgrade-stops-pod-while-another-is-down.md)
+- [`helm rollback` after a growth deletes undrained pods, and a pending pod blocks every shrink](bugs/helm-rollback-deletes-undrained-pods.md)
 - [`transformer` serves and trains from a damaged base](bugs/transformer-uses-damaged-base.md)
 - [The scrubs of the ledger and the archive read the page cache](bugs/ledger-scrubs-read-page-cache.md)
 - [A flipped bit in the version header ends all gateways](bugs/gateway-damaged-version-header.md)

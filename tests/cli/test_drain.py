@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from expunge.api import NodeStatus, QuorumStatus
 from expunge.cli.commands.drain import check_node_can_leave, select_successor_name
+from expunge.cli.commands.prepare_rollout import find_last_node, find_rollout_blocker
 from expunge.cli.copy_progress import select_copying_problems
 from expunge.config import NodeConfig
 from expunge.control.status.health import add_verdict, create_problem
@@ -96,4 +97,23 @@ def test_drain_waits_for_a_down_node_only_until_its_copies_are_repaired(missing_
 )
 def test_node_may_stop_only_while_the_others_are_complete(name, changes, expected_reason):
     reason = find_stop_blocker(build_status(**changes), NodeConfig(name, host=name))
+    assert reason is None if expected_reason is None else expected_reason in reason
+
+
+@pytest.mark.parametrize(
+    ("changes", "expected_reason"),
+    [
+        ({}, None),
+        ({"x-0": {"is_store_up": False}}, "is down"),
+        ({"x-1": {"missing_copy_count": 1}}, "lacks copies"),
+        ({"services": ("ledger on x-0",)}, "ledger on x-0"),
+        ({"codes": ["node_draining"]}, "still holds objects"),
+        # The rollback of an update that has broken its first pod.
+        ({"x-10": {"is_store_up": False}, "services": ("etcd at https://x-10.example:8704",)}, None),
+    ],
+)
+def test_rollout_starts_only_while_all_pods_before_the_last_are_complete(changes, expected_reason):
+    status = build_status("x-0 x-1 x-10 x-2 x-y-11", "x-0 x-1 x-10", **changes)
+    assert find_last_node(status, "x")[0] == 10
+    reason = find_rollout_blocker(status, "x")
     assert reason is None if expected_reason is None else expected_reason in reason

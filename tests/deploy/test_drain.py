@@ -7,7 +7,7 @@ from collections import Counter
 import pytest
 
 from expunge.errors import ConflictError
-from tests.support.commands import run_expunge
+from tests.support.commands import get_json_output, run_expunge
 from tests.support.machines import MachineCluster
 from tests.support.system import create_records
 from tests.support.traffic import run_checked_traffic
@@ -22,6 +22,22 @@ def probe_stop_permission(cluster, name):
 
 def list_objects(cluster, name):
     return [path.parts[-2:] for path in cluster.get_data_directory(name).glob(f"{name}/objects/*/*")]
+
+
+def test_rollout_hook_drains_the_joined_nodes_beyond_the_count(tmp_path):
+    names = [f"x-{index}" for index in range(4)]
+    with MachineCluster(tmp_path, node_names=names) as cluster, cluster.create_client() as client:
+        cluster.start_nodes()
+        client.ingest(RECORDS)
+        arguments = ("x", "--node-count=3", "--data-directory", cluster.get_data_directory("x-0"))
+        wait_until(lambda: client.get_status().health == "healthy")
+        for expected_names in (["x-3"], []):
+            assert get_json_output("prepare-rollout", *arguments) == {"drained_nodes": expected_names}
+        assert not list_objects(cluster, "x-3")
+        cluster.kill_nodes("x-1")
+        wait_until(lambda: "store_down" in [problem.code for problem in client.get_status().problems])
+        result = run_expunge("prepare-rollout", *arguments, "--wait-seconds=0", "--json")
+        assert result.returncode == 1 and "may restart" in result.stdout
 
 
 def test_drained_leader_can_be_deleted_at_once(tmp_path):

@@ -81,3 +81,29 @@ def test_bucket_and_autoscaling(tmp_path):
 def test_invalid_values_are_refused(setting, message):
     result = run_helm(f"--set={setting}")
     assert result.returncode == 1 and message in result.stderr
+
+
+def test_every_revision_has_a_rollback_hook_that_drains_the_nodes_beyond_its_count():
+    job = render_objects("--set=nodes.count=7")["Job"]
+    assert job["metadata"]["annotations"]["helm.sh/hook"] == "pre-rollback"
+    assert parse_arguments(job) == {"stateful_set": "expunge", "node_count": 7}
+
+
+@pytest.mark.parametrize(
+    "setting",
+    [
+        "nodes.count=7",
+        "workers.count=2",
+        "nodes.volume.whenScaled=Delete",
+        "image.tag=other",
+        "config.clusterKeys=quorum_size = 3",
+        "nodes.hasZones=false",
+        "ledgerArchive.claimName=other",
+        "serviceAccountName=other",
+        "clusterDomain=other",
+    ],
+)
+def test_checksum_that_selects_the_upgrade_hook_changes_exactly_with_the_pods(setting):
+    old, new = (render_objects(*settings)["StatefulSet"] for settings in ([], [f"--set={setting}"]))
+    has_same_pods = old["spec"]["template"] == new["spec"]["template"]
+    assert (old["metadata"]["annotations"] == new["metadata"]["annotations"]) == has_same_pods

@@ -70,7 +70,7 @@ class MachineCluster:
         get_json_output("init-secrets", "--output", directory / "secrets.json", environment=self._get_environment())
         self._write_files(node_names)
         self.secrets = read_secrets(directory / "secrets.json")
-        self.ca_file = directory / "certificates" / "a" / "ca.pem"
+        self.ca_file = directory / "certificates" / node_names[0] / "ca.pem"
         self.tls_context = ssl.create_default_context(cafile=self.ca_file)
 
     def __enter__(self) -> "MachineCluster":

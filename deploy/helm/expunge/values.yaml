@@ -31,7 +31,7 @@ config:
     shard_count = 64
 
 nodes:
-  # Lowering this with `helm upgrade` drains the surplus nodes first.
+  # Lowering this with `helm upgrade` or `helm rollback` drains the surplus nodes first.
   count: 5
   # The first pods, which found the cluster: 3 or 5.
   seedCount: 5
@@ -48,7 +48,8 @@ nodes:
   volume:
     size: 100Gi
     storageClassName: ""
-    # "Delete" removes the volume of a drained node. Set it only if nothing but Helm changes the number of pods.
+    # "Delete" removes the volume of a drained node. Set it only if nothing but Helm changes the number of pods,
+    # and no revision from before 0.9.0 with a lower count can be rolled back to.
     whenScaled: Retain
   podAnnotations: {}
   nodeSelector: {}

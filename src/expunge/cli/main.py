@@ -54,6 +54,7 @@ COMMANDS = (
     ("accept-recovery", "accept_recovery", "Print what the last recovery lost, and clear its health problem."),
     ("finalize-upgrade", "finalize_upgrade", "Enable a new release's formats, which ends the time for a rollback."),
     ("drain", "drain", "Move a running node's copies and quorum seat to the other nodes."),
+    ("prepare-rollout", "prepare_rollout", "Drain a StatefulSet's surplus nodes, and wait until the rest may restart."),
     ("remove-node", "remove_node", "Declare a node's disk destroyed."),
     ("quorum", "quorum", "Add or remove a member of the quorum, or resume it with one absent."),
 )

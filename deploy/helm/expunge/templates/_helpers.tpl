@@ -43,6 +43,13 @@ key_file = "/etc/expunge/tls/tls.key"
 {{ .Values.config.tables }}
 {{- end }}
 
+{{/* Changes whenever the nodes' pods restart. */}}
+{{- define "expunge.podChecksum" -}}
+{{- $values := pick .Values "image" "secretName" "tlsSecretName" "serviceAccountName" "ledgerArchive" }}
+{{- $nodes := omit .Values.nodes "count" "volume" }}
+{{- list $values $nodes (include "expunge.config" .) .Chart.Version .Chart.AppVersion | toJson | sha256sum }}
+{{- end }}
+
 {{- define "expunge.podFields" -}}
 enableServiceLinks: false
 automountServiceAccountToken: false

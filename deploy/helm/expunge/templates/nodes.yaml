@@ -14,12 +14,15 @@ apiVersion: apps/v1
 kind: StatefulSet
 metadata:
   name: {{ .Release.Name | quote }}
+  annotations: { checksum/pod: {{ include "expunge.podChecksum" . | quote }} }
 spec:
   serviceName: {{ .Release.Name }}-nodes
   replicas: {{ int $nodes.count }}
   # No node is ready until its peers run. An update still replaces one pod at a time.
   podManagementPolicy: Parallel
   minReadySeconds: 10
+  # With the feature gate MaxUnavailableStatefulSet, this also pauses an update while another pod is down.
+  updateStrategy: { type: RollingUpdate, rollingUpdate: { maxUnavailable: 1 } }
   persistentVolumeClaimRetentionPolicy: { whenDeleted: Retain, whenScaled: {{ $nodes.volume.whenScaled }} }
   selector:
     matchLabels: {{- $selector | nindent 6 }}

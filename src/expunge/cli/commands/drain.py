@@ -16,12 +16,7 @@ from expunge.errors import InvalidInputError
 
 
 def run_drain(
-    name: str,
-    /,
-    *,
-    wait_seconds: float = 3600,
-    connection: ConnectionOptions = DEFAULT_CONNECTION,
-    json: bool = False,
+    name: str, /, *, wait_seconds: float = 3600, connection: ConnectionOptions = DEFAULT_CONNECTION, json: bool = False
 ) -> None:
     """Move a running node's quorum seat and copies to the other nodes, and wait until its disk can be deleted.
 
@@ -37,20 +32,24 @@ def run_drain(
         Print the result as JSON.
     """
     check_wait_seconds(wait_seconds)
-    deadline = time.monotonic() + wait_seconds
     with open_client(connection) as client:
-        status = client.get_status()
-        check_node_can_leave(status, name)
-        successor_name = select_successor_name(status, name)
-        if status.quorum and (name in status.quorum.members or status.quorum.change == f"remove {name}"):
-            _move_seat(client, name, successor_name, deadline)
-        client.remove_node(name, is_drain=True)
-        status = wait_for_copies(client, name, deadline, counts_down_nodes=True)
+        successor_name, status = drain_node(client, name, time.monotonic() + wait_seconds)
     text = f"Drained {name}. Stop it, and delete its disk."
     for problem in status.problems:
         if problem.code == "unswept_directory" and f"remove-node {name}@" in problem.message:
             text += f"\n{problem.message}"
     print_result({"drained_node": name, "new_quorum_member": successor_name}, text, json)
+
+
+def drain_node(client: Client, name: str, deadline: float) -> tuple[str | None, ClusterStatus]:
+    """Return the node that has taken the seat of `name`, if any, and the status at the end."""
+    status = client.get_status()
+    check_node_can_leave(status, name)
+    successor_name = select_successor_name(status, name)
+    if status.quorum and (name in status.quorum.members or status.quorum.change == f"remove {name}"):
+        _move_seat(client, name, successor_name, deadline)
+    client.remove_node(name, is_drain=True)
+    return successor_name, wait_for_copies(client, name, deadline, counts_down_nodes=True)
 
 
 def check_node_can_leave(status: ClusterStatus, name: str) -> None:
