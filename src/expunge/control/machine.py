@@ -48,7 +48,14 @@ from expunge.control.versions.acknowledgment import GrantorTracker, Requirement
 from expunge.control.versions.activation import VersionActivator
 from expunge.control.versions.predictors import PredictorRegistry
 from expunge.control.versions.tracker import VersionTracker
-from expunge.errors import ConflictError, EnsembleBusyError, InvariantError, NotFoundError
+from expunge.errors import (
+    ConflictError,
+    EnsembleBusyError,
+    InvalidInputError,
+    InvariantError,
+    NotFoundError,
+    OutdatedReleaseError,
+)
 from expunge.format_versions import CONTROL_STATE_FORMAT
 from expunge.formats import LedgerEntry, LedgerHead
 from expunge.migrations.old_control_states import has_old_objects, list_registration_keys, may_have_retained_values
@@ -324,7 +331,10 @@ class ControlMachine:
 
     def _handle_trainer_poll(self, request: protocol.PollJobs) -> None:
         """An unknown trainer gets no job before it has made its offers, since its slot may be in use."""
-        check_cluster_version(self.shards.catalog.cluster_version, request.resources.max_cluster_version)
+        try:
+            check_cluster_version(self.shards.catalog.cluster_version, request.resources.max_cluster_version)
+        except OutdatedReleaseError as error:  # It would end the leader, and this error ends the trainer.
+            raise InvalidInputError(str(error)) from error
         is_known = request.trainer_id in self.trainers.trainers
         if is_known or request.offers is not None:
             self.trainers.record_poll(request, self.now)
