@@ -108,6 +108,14 @@ class EnsembleDefinition(Struct, frozen=True, array_like=True):
         return range(first_index, first_index + self.specification.ensemble.shard_count)
 
 
+class SettingRevisions(Struct, frozen=True, array_like=True):
+    """The catalog's revisions at a user's last changes of one ensemble, or 0. A restore keeps them."""
+
+    ensemble_id: int
+    thresholds: int = 0
+    unpin: int = 0
+
+
 class Catalog(Struct, frozen=True, array_like=True):
     """The control state has it from the first commit on, and the leader sends it to the other processes."""
 
@@ -123,6 +131,8 @@ class Catalog(Struct, frozen=True, array_like=True):
     # Decides which messages and formats may be used. A new cluster has the highest that its first leader
     # supports, and only `finalize-upgrade` raises it.
     cluster_version: int = 1
+    # None in the founding catalog, and if release 0.8.0 has written this one.
+    setting_revisions: tuple[SettingRevisions, ...] | None = None
 
     def __post_init__(self) -> None:
         # A process decodes the catalog before it leads, serves a version, ingests, sweeps or restores.
@@ -131,6 +141,12 @@ class Catalog(Struct, frozen=True, array_like=True):
     def get_precedence(self) -> tuple[int, int]:
         """Order catalogs by their last change. A restore does not make one newer than that of a later backup."""
         return self.revision if self.original_revision is None else self.original_revision, self.revision
+
+    def get_setting_revisions(self, ensemble_id: int) -> SettingRevisions:
+        if self.setting_revisions is None:  # Any change may have been a user's.
+            return SettingRevisions(ensemble_id, self.revision, self.revision)
+        items = (item for item in self.setting_revisions if item.ensemble_id == ensemble_id)
+        return next(items, SettingRevisions(ensemble_id))
 
     def find_ensemble(self, ensemble_id: int) -> EnsembleDefinition | None:
         return next((ensemble for ensemble in self.ensembles if ensemble.id == ensemble_id), None)

@@ -12,6 +12,7 @@ ensemble, and acknowledgments wait for its swaps too, within the deadline.
 """
 
 from collections.abc import Callable
+from typing import Literal
 
 from msgspec.structs import replace
 
@@ -182,14 +183,14 @@ class EnsembleManager:
         ensemble = self._shards.catalog.get_ensemble(request.name)
         self.history.check_revision(request.revision, ensemble.name)
         self.history.record_change(ensemble.name)
-        self._update_ensemble(replace(ensemble, training_pin=None, serving_pin=None, check_error=None))
+        self._update_ensemble(replace(ensemble, training_pin=None, serving_pin=None, check_error=None), "unpin")
 
     def set_thresholds(self, request: SetThresholds) -> None:
         ensemble = self._shards.catalog.get_ensemble(request.name)
         if ensemble.thresholds != request.thresholds:
             self.history.check_revision(request.revision, ensemble.name)
             self.history.record_change(ensemble.name)
-            self._update_ensemble(replace(ensemble, thresholds=request.thresholds))
+            self._update_ensemble(replace(ensemble, thresholds=request.thresholds), "thresholds")
 
     def set_cluster_version(self, cluster_version: int) -> None:
         catalog = self._shards.catalog
@@ -205,12 +206,21 @@ class EnsembleManager:
             raise NotFoundError(f"no ensemble has {ensemble_id=}; it may have been deleted")
         return ensemble
 
-    def _update_ensemble(self, ensemble: EnsembleDefinition) -> None:
-        """A change after a rollback must not supersede the promotions and deletions of a later backup."""
+    def _update_ensemble(
+        self, ensemble: EnsembleDefinition, setting: Literal["thresholds", "unpin"] | None = None
+    ) -> None:
+        """A change after a rollback must not supersede the promotions and deletions of a later backup.
+
+        `setting` is the field of SettingRevisions that a user has changed.
+        """
         catalog = self._shards.catalog
         ensembles = tuple(ensemble if item.id == ensemble.id else item for item in catalog.ensembles)
         if ensembles != catalog.ensembles:
             original_revision, _ = catalog.get_precedence()
+            if setting:
+                revisions = {item.id: catalog.get_setting_revisions(item.id) for item in ensembles}
+                revisions[ensemble.id] = replace(revisions[ensemble.id], **{setting: self._versions.header.version + 1})
+                catalog = replace(catalog, setting_revisions=tuple(revisions.values()))
             self._change_catalog(replace(catalog, ensembles=ensembles), original_revision)
 
     def _remove_ensemble(self, ensemble_id: int, unix_time: float) -> None:
@@ -316,6 +326,9 @@ class EnsembleManager:
 
     def _change_catalog(self, catalog: Catalog, original_revision: int | None = None) -> None:
         self.history.record_replaced_catalog(self._shards.catalog, self._versions.header.version)
+        # This drops those of a deleted ensemble, and stores those that `catalog.revision` has implied so far.
+        setting_revisions = tuple(catalog.get_setting_revisions(item.id) for item in catalog.ensembles)
+        catalog = replace(catalog, setting_revisions=setting_revisions)
         if original_revision is None:
             catalog = replace(catalog, changed_at=max(catalog.changed_at, int(self._header.saved_at)))
         self._shards.apply_catalog(

@@ -17,6 +17,7 @@ from expunge.catalog import Catalog, EnsembleDefinition, create_default_catalog,
 from expunge.data.objects.object_kinds import get_object_kind
 from expunge.formats import EPOCH_SHIFT, ShardCopy, parse_object_key, parse_shard_group
 from expunge.migrations.old_catalogs import check_reused_ids
+from expunge.recovery.catalogs import get_precedence, merge_settings
 from expunge.recovery.evidence import Evidence, Inventory
 from expunge.recovery.history import History, get_attempt_id
 
@@ -87,16 +88,18 @@ def plan_shards(evidence: Evidence, history: History) -> ShardPlan:
     # A lost history that no archive has revealed can have higher revisions, but these two fields follow the clock.
     last_id, changed_at = old_state.shards.catalog.last_id, old_state.shards.catalog.changed_at
     candidates = (item for item in catalogs if item.last_id >= last_id and item.changed_at >= changed_at)
-    newest = max(candidates, key=Catalog.get_precedence)
+    newest = max(candidates, key=get_precedence)
     if evidence.backup:
         catalogs.append(evidence.backup.catalog)
         if evidence.backup.catalog.changed_at >= changed_at:  # An earlier restore may have raised `last_id`.
-            newest = max(newest, evidence.backup.catalog, key=Catalog.get_precedence)
+            newest = max(newest, evidence.backup.catalog, key=get_precedence)
     assessor = _ShardAssessor(evidence, newest)
     catalog = newest
     if consent.is_restore:
         if not any(map(assessor.is_complete, newest.ensembles)):
             catalog = _add_deleted_sources(newest, catalogs, evidence)
+        if catalog.revision:
+            catalog = merge_settings(catalog, catalogs, evidence.backup)
         catalog = _renumber_catalog(catalog, catalogs, history.epoch_start + 1)
         if evidence.backup:
             check_reused_ids(_list_known_definitions(catalog, catalogs, evidence), evidence.backup.catalog)
@@ -168,7 +171,7 @@ class _ShardAssessor:
         self.is_metadata_current = _is_metadata_current(evidence)
         # Only the last commit tells the unswept records of a deleted ensemble from the unread ones of a lost history.
         # It cannot if the disks have a catalog with a higher precedence than `newest`, which is from such a history.
-        has_lost_catalog = any(item.get_precedence() > newest.get_precedence() for item in evidence.inventory.catalogs)
+        has_lost_catalog = any(get_precedence(item) > get_precedence(newest) for item in evidence.inventory.catalogs)
         self.has_unread_objects = _has_unread_objects(evidence) or (
             (has_lost_catalog or not self.is_metadata_current)
             and not evidence.consent.discards_unread_data
@@ -291,13 +294,13 @@ def _renumber_catalog(catalog: Catalog, catalogs: list[Catalog], first_number: i
     # The new revision supersedes every copy of an earlier catalog. The founding catalog keeps revision 0.
     revision = first_number if catalog.revision else 0
     last_id = max(*(item.last_id for item in catalogs), *(item.id for item in catalog.ensembles))
-    original_revision, _ = catalog.get_precedence()
+    original_revision, _ = get_precedence(catalog)
     return replace(
         catalog,
         revision=revision,
         last_id=last_id,
         ensembles=tuple(ensembles),
-        original_revision=original_revision or None,
+        original_revision=original_revision if revision else None,
         changed_at=max(item.changed_at for item in catalogs),
         cluster_version=max(item.cluster_version for item in catalogs),
     )
