@@ -256,6 +256,7 @@ No program can decide these cases. Each entry has the argument.
 
 ## Fixed bugs
 
+- [A revoked or retired token still works](bugs/secrets-revoked-token-still-works.md)
 - [A restore drops thresholds, pins and promotions](bugs/restore-drops-thresholds-and-pins.md)
 - [After the finalization, one worker of the old release crashes every leader](bugs/upgrade-old-worker-crashes-leaders.md)
 - [Swapped addresses deadlock the automatic replacement](bugs/swapped-addresses-block-replacement.md)

@@ -558,6 +558,8 @@ class ErasureChanges(Message, frozen=True):
     nodes: list[PlacedNode]
     worker_predictor_urls: tuple[str, ...]
     catalog: Catalog
+    # The nodes that are no members any more, and whose predictors still poll the leader.
+    running_removed_names: tuple[str, ...] = ()
 
 
 class PollErasureChanges(Request[ErasureChanges], frozen=True):

@@ -43,7 +43,9 @@ async def test_failed_relay_is_replaced_and_then_avoided(failure):
     [
         ([AttemptClosedError()], AttemptClosedError),
         ([UnauthorizedError()] * 3, UnauthorizedError),
-        ([UnauthorizedError(), UnavailableError(), UnauthorizedError()], UnavailableError),
+        ([UnauthorizedError(), UnavailableError(), UnauthorizedError()], UnauthorizedError),
+        ([UnauthorizedError(), UnauthorizedError(), None], UnauthorizedError),
+        ([UnavailableError(), UnauthorizedError(), UnavailableError()], UnavailableError),
     ],
 )
 async def test_only_a_final_error_is_not_reported_as_unavailability(errors, expected_type):

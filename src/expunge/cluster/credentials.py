@@ -1,7 +1,8 @@
 """Creates and loads a cluster's secrets, and creates its TLS certificates."""
 
+import fcntl
 import os
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from datetime import timedelta
 from pathlib import Path
 from secrets import token_hex
@@ -24,6 +25,20 @@ def write_secrets(path: Path, secrets: Secrets) -> None:
             f"{path} exists; a cluster's secrets are never replaced as a whole; see `rotate-secrets`"
         )
     write_private_file(path, _encode_secrets(secrets))
+
+
+def change_secrets(path: Path, change: Callable[[Secrets], Secrets]) -> Secrets:
+    """Apply `change` to the file, and return the result. Concurrent calls take turns, so that none undoes another."""
+    read_secrets(path)  # This names the file if its directory is absent.
+    # The directory has the lock, because the file is replaced.
+    descriptor = os.open(path.resolve().parent, os.O_RDONLY)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        if (changed_secrets := change(secrets := read_secrets(path))) != secrets:
+            replace_secrets(path, changed_secrets)
+        return changed_secrets
+    finally:
+        os.close(descriptor)
 
 
 def replace_secrets(path: Path, secrets: Secrets) -> None:

@@ -3,8 +3,9 @@
 from pathlib import Path
 
 from expunge.cli.output import print_result
-from expunge.cluster.credentials import read_secrets, replace_secrets
+from expunge.cluster.credentials import change_secrets
 from expunge.cluster.rotation import RotationStep, SecretName, rotate_secret
+from expunge.config import Secrets
 from expunge.errors import InvalidInputError
 
 NEXT_ACTIONS: dict[RotationStep, str] = {
@@ -30,14 +31,18 @@ def run_rotate_secrets(step: RotationStep, /, *names: SecretName, file: Path, js
     """
     if not names:
         raise InvalidInputError("name at least one field of the secrets file, such as internal_token")
-    secrets, changed_names = read_secrets(file), []
-    for name in names:
-        if (rotated_secrets := rotate_secret(secrets, name, step)) != secrets:
-            changed_names.append(name)
-        secrets = rotated_secrets
+    changed_names = []
+
+    def rotate_secrets(secrets: Secrets) -> Secrets:
+        for name in names:
+            if (rotated_secrets := rotate_secret(secrets, name, step)) != secrets:
+                changed_names.append(name)
+            secrets = rotated_secrets
+        return secrets
+
+    change_secrets(file, rotate_secrets)
     lines = []
     if changed_names:
-        replace_secrets(file, secrets)
         lines.append(f"Updated {file}. Copy it to every machine, and run `expunge wait-secrets`. {NEXT_ACTIONS[step]}")
     if unchanged_names := [name for name in names if name not in changed_names]:
         lines.append(

@@ -5,7 +5,7 @@ from pathlib import Path
 from cyclopts import App
 
 from expunge.cli.output import format_table, print_result
-from expunge.cluster.credentials import read_secrets, replace_secrets
+from expunge.cluster.credentials import change_secrets, read_secrets
 from expunge.cluster.named_tokens import add_token_value, create_named_token, revoke_named_token
 from expunge.config import Scope, Secrets
 
@@ -30,7 +30,7 @@ def create_token(name: str, /, *, scope: tuple[Scope, ...], file: Path, json: bo
     json
         Print the result as JSON.
     """
-    _store_and_print_token(create_named_token(read_secrets(file), name, scope), name, file, json)
+    _print_token(change_secrets(file, lambda secrets: create_named_token(secrets, name, scope)), name, json)
 
 
 @run_token.command(name="rotate")
@@ -46,7 +46,7 @@ def rotate_token(name: str, /, *, file: Path, json: bool = False) -> None:
     json
         Print the result as JSON.
     """
-    _store_and_print_token(add_token_value(read_secrets(file), name), name, file, json)
+    _print_token(change_secrets(file, lambda secrets: add_token_value(secrets, name)), name, json)
 
 
 @run_token.command(name="revoke")
@@ -64,7 +64,7 @@ def revoke_token(name: str, /, *, previous: bool = False, file: Path, json: bool
     json
         Print the result as JSON.
     """
-    replace_secrets(file, revoke_named_token(read_secrets(file), name, keeps_newest_value=previous))
+    change_secrets(file, lambda secrets: revoke_named_token(secrets, name, keeps_newest_value=previous))
     text = (
         f"Removed {'the previous values of ' if previous else ''}{name} from {file}. Copy it to every machine, and run"
         " `expunge wait-secrets`."
@@ -89,7 +89,6 @@ def list_tokens(*, file: Path, json: bool = False) -> None:
     print_result({"tokens": items}, format_table([("NAME", "SCOPES", "VALUES"), *rows]), json)
 
 
-def _store_and_print_token(secrets: Secrets, name: str, file: Path, as_json: bool) -> None:
-    replace_secrets(file, secrets)
+def _print_token(secrets: Secrets, name: str, as_json: bool) -> None:
     token = secrets.named_tokens[name]
     print_result({"name": name, "scopes": token.scopes, "token": token.values[-1]}, token.values[-1], as_json)

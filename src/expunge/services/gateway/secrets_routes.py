@@ -29,4 +29,7 @@ class SecretsRoutes:
                 else NodeSecrets(node.name, None, pool.find_refusal([node], "supervisor") or "it does not answer")
                 for node in nodes
             ]
+        # Its gateway and its predictors accept the tokens of its own file, and the cluster has forgotten its address.
+        reason = "it was removed from the cluster, and still serves; stop it"
+        items += (NodeSecrets(name, None, reason) for name in sorted(self._context.running_removed_names))
         return create_json_response(SecretsReport(settings.cluster_id, items))

@@ -53,15 +53,24 @@ class RelayClient:
         timeout_seconds: float = CALL_TIMEOUT_SECONDS,
         group: str = "",
     ) -> Reply:
-        """Return the first relay's answer. The owners of the objects of `group` are asked first."""
+        """Return the first relay's answer. The owners of the objects of `group` are asked first.
+
+        Raises UnauthorizedError once a majority of the asked relays has refused the token. Any other may be down.
+        """
         nodes = self._select_relays(group or self._default_group)
+        refusing_nodes = []
 
         async def call_relay(node: NodeConfig) -> Reply | ExpungeError:
             try:
                 reply = await self.pool.call(node.host, node.get_port("store"), request, timeout_seconds)
             except (ObjectUnavailableError, DiskFullError) as error:
                 return error  # The relay has already tried the other nodes.
-            except (UnavailableError, UnauthorizedError):
+            except UnauthorizedError:
+                refusing_nodes.append(node)
+                if 2 * len(refusing_nodes) > len(nodes):
+                    return UnauthorizedError("worker_token was retired, or the cluster was replaced")
+                raise
+            except UnavailableError:
                 raise
             except ExpungeError as error:
                 return error
@@ -70,14 +79,9 @@ class RelayClient:
                 self.pool.peers.report_degraded(earlier_node, "store")
             return reply
 
-        try:
-            result, *_ = await gather_quorum(
-                call_relay, nodes, required_count=1, initial_count=1, hedge_seconds=hedge_seconds
-            )
-        except QuorumError as quorum_error:
-            if all(isinstance(error, UnauthorizedError) for error in quorum_error.errors):
-                raise UnauthorizedError("worker_token was retired, or the cluster was replaced") from None
-            raise
+        result, *_ = await gather_quorum(
+            call_relay, nodes, required_count=1, initial_count=1, hedge_seconds=hedge_seconds
+        )
         if isinstance(result, ExpungeError):
             raise result
         return result
