@@ -256,6 +256,8 @@ No program can decide these cases. Each entry has the argument.
 
 ## Fixed bugs
 
+- [An upgraded cluster that has started on empty disks refuses its own backups](bugs/restore-refuses-backup-of-upgraded-cluster.md)
+- [`restore --copy` writes to its original](bugs/restore-copy-writes-to-the-original.md)
 - [A revoked or retired token still works](bugs/secrets-revoked-token-still-works.md)
 - [A restore drops thresholds, pins and promotions](bugs/restore-drops-thresholds-and-pins.md)
 - [After the finalization, one worker of the old release crashes every leader](bugs/upgrade-old-worker-crashes-leaders.md)

@@ -71,6 +71,14 @@ async def test_id_that_does_not_fit_the_mode_is_refused(create_settings, cluster
         await Disks(create_settings("xyz", cluster_id=cluster_id)).restore_backup(original, mode)
 
 
+@pytest.mark.parametrize("is_old", [False, True])
+async def test_copy_is_refused_at_the_path_of_its_original(create_settings, tmp_path, is_old):
+    settings = create_settings(tmp_path / "data")
+    original = await (write_old_archive(settings, "old", "original") if is_old else start_with_erasure(settings))
+    with pytest.raises(InvalidInputError, match="another --data-directory"):
+        await Disks(create_settings(tmp_path / "data", cluster_id="test")).restore_backup(original, "copy")
+
+
 @pytest.mark.parametrize("mode", [None, "replace"])
 async def test_backup_of_a_copy_is_not_restored_into_its_original(create_settings, mode):
     original = await start_with_erasure(create_settings("abc"))

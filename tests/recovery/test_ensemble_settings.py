@@ -118,3 +118,12 @@ def test_changes_since_the_backup_are_kept(is_changed_by_previous_release):
         convert_to_previous_release(driver)
     restore_backup(driver, backup)
     assert get_settings(driver) == (None, set())
+
+
+def test_default_ensemble_gets_the_specification_of_the_restore():
+    set_threshold(driver := ControlDriver(), 0.7)
+    (ensemble,) = driver.machine.shards.catalog.ensembles
+    checked = replace(ensemble.specification, ensemble=replace(ensemble.specification.ensemble, has_checked_ids=True))
+    convert_to_previous_release(driver, ensembles=(replace(ensemble, specification=checked),))
+    restore_backup(driver, take_backup(ControlDriver()))
+    assert driver.machine.shards.catalog.ensembles == (ensemble,)

@@ -48,6 +48,7 @@ from expunge.formats import ClusterIdentity
 from expunge.identity.claims import Location, RestoreMode
 from expunge.storage.archive.location import create_directory_location, create_quorum_location
 from expunge.storage.archive.records import NO_LOCATION
+from expunge.storage.objects.restore_files import describe_pending_restore
 from expunge.storage.quorum_view import QUORUM_FILE_NAME, QuorumFile, read_quorum_file
 from expunge.transport.rpc import RpcPool
 from expunge.transport.secrets_file import watch_internal_token, watch_secrets_file
@@ -187,6 +188,11 @@ class Deployment:
     def get_listen_host(self) -> str:
         return self.listen_host or self.get_own_node().host
 
+    def is_new_copy(self, stored: StoredCluster) -> bool:
+        """Return whether this restore makes a second cluster of a copied directory of `expunge up`."""
+        is_elsewhere = self.node_name is None and stored.location != create_directory_location(self.data_directory)
+        return self.restore_mode == "copy" and is_elsewhere
+
     def get_sqlite_path(self) -> Path | None:
         is_embedded = self.config.cluster.metadata == "sqlite"
         return self.data_directory / "metadata" / "metadata.sqlite3" if is_embedded else None
@@ -205,7 +211,8 @@ class Deployment:
             # One machine of several cannot tell a new cluster from a lost disk, so it must ask its peers.
             is_only_machine = self.node_name is None or len(cluster.seeds or cluster.nodes) == 1
             return Quorum(FIRST_QUORUM_GENERATION if is_only_machine else 0, cluster.list_initial_members())
-        if stored is None or cluster.has_managed_etcd():  # Managed etcd stores the addresses.
+        # Managed etcd stores the addresses, and only the restore of a copied directory founds it again.
+        if stored is None or (cluster.has_managed_etcd() and not self.is_new_copy(stored)):
             return quorum
         # The higher generation of a move replaces the peers' records, and owns the archive and the bucket prefix.
         # The location of `expunge up` is its path, so its addresses confer no ownership.
@@ -297,6 +304,7 @@ def resolve_local_deployment(
     metadata: Literal["sqlite", "etcd"] | None = None,
     base_port: int | None = None,
     zone_count: int | None = None,
+    restore_mode: RestoreMode | None = None,
 ) -> Deployment:
     """Return the deployment of `expunge up`. An argument that is None takes its stored value, or else its default."""
     stored = read_stored_cluster(data_directory)
@@ -341,7 +349,7 @@ def resolve_local_deployment(
     secrets_path = Path(config.cluster.secrets_file or data_directory / SECRETS_FILE_NAME)
     has_secrets = stored or config.cluster.secrets_file or secrets_path.exists()
     secrets = read_secrets(secrets_path) if has_secrets else generate_secrets()
-    deployment = Deployment(data_directory.resolve(), config, secrets)
+    deployment = Deployment(data_directory.resolve(), config, secrets, restore_mode=restore_mode)
     return _complete_deployment(deployment, config_path, stored)
 
 
@@ -539,6 +547,9 @@ def _check_deployment(deployment: Deployment, stored: StoredCluster | None) -> D
     if stored.tombstone_key_digest != _compute_key_digest(deployment.secrets):
         raise InvalidInputError(f"the secrets have another tombstone_key than the cluster in {directory}")
     stored_values = _list_fixed_values(stored.config)
+    # No cluster has run with the metadata of such a directory, and a restore may demand another prefix.
+    if deployment.is_new_copy(stored) or describe_pending_restore(directory):
+        stored_values["[cluster] etcd_prefix"] = deployment.config.cluster.etcd_prefix
     changes = [
         f"{name} from {stored_values[name]!r} to {value!r}"
         for name, value in _list_fixed_values(deployment.config).items()

@@ -11,7 +11,7 @@ from expunge.cluster.deployment import Deployment, read_stored_cluster
 from expunge.cluster.ports import is_listening
 from expunge.config import DEFAULT_CLUSTER_ID, Config, ProcessSettings
 from expunge.errors import IdentityConflictError, InvalidInputError, UnavailableError
-from expunge.identity.claims import Incarnation, RestoreMode, judge_claim
+from expunge.identity.claims import Incarnation, Location, RestoreMode, judge_claim
 from expunge.storage.archive.claims import create_replaced_error
 from expunge.storage.archive.ledger_archive import IdRules, ShardLayout
 from expunge.storage.archive.location import create_claim, create_directory_location, describe_other_location
@@ -33,7 +33,9 @@ def check_directory_identity(deployment: Deployment) -> None:
     stored, directory = read_stored_cluster(deployment.data_directory), deployment.data_directory
     if stored is None or stored.cluster_id is None:
         return
-    if stored.cluster_id != deployment.cluster_id and not (deployment.restore_mode == "copy" and stored.location):
+    if stored.cluster_id != deployment.cluster_id and not deployment.is_new_copy(stored):
+        if deployment.restore_mode == "copy" and stored.location:
+            raise InvalidInputError(describe_copy_in_place(stored.cluster_id, stored.location))
         raise InvalidInputError(
             f'{directory} belongs to the cluster "{stored.cluster_id}", not to "{deployment.cluster_id}": correct'
             " [cluster] id, or use an empty directory"
@@ -41,6 +43,13 @@ def check_directory_identity(deployment: Deployment) -> None:
     is_declared = deployment.is_moved or deployment.restore_mode
     if stored.location and stored.location != create_directory_location(directory) and not is_declared:
         raise InvalidInputError(describe_other_location(stored.cluster_id, stored.location))
+
+
+def describe_copy_in_place(cluster_id: str, location: Location) -> str:
+    return (
+        f'{location.describe_members()} is the directory of the cluster "{cluster_id}", which --copy would turn into'
+        " another one. For a test restore, pass another --data-directory. To restore that cluster, omit --copy"
+    )
 
 
 def apply_restore_mode(deployment: Deployment, mode: RestoreMode | None, backup_id: str | None) -> Deployment:

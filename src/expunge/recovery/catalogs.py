@@ -50,7 +50,7 @@ def _list_candidates(
     candidates = []
     for source in sources:
         ensemble = source.find_ensemble(target.id)
-        if ensemble is None or ensemble.specification != target.specification:
+        if ensemble is None or ensemble.specification.model != target.specification.model:
             continue
         revisions = source.get_setting_revisions(target.id)
         if source.setting_revisions is None and backup and not backup.is_known and source is not backup.catalog:

@@ -13,7 +13,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from expunge.catalog import Catalog, EnsembleDefinition, create_default_catalog, get_ensemble_id
+from expunge.catalog import DEFAULT_ENSEMBLE_ID, Catalog, EnsembleDefinition, create_default_catalog, get_ensemble_id
 from expunge.data.objects.object_kinds import get_object_kind
 from expunge.formats import EPOCH_SHIFT, ShardCopy, parse_object_key, parse_shard_group
 from expunge.migrations.old_catalogs import check_reused_ids
@@ -99,7 +99,7 @@ def plan_shards(evidence: Evidence, history: History) -> ShardPlan:
         if not any(map(assessor.is_complete, newest.ensembles)):
             catalog = _add_deleted_sources(newest, catalogs, evidence)
         if catalog.revision:
-            catalog = merge_settings(catalog, catalogs, evidence.backup)
+            catalog = merge_settings(_apply_specification(catalog, evidence), catalogs, evidence.backup)
         catalog = _renumber_catalog(catalog, catalogs, history.epoch_start + 1)
         if evidence.backup:
             check_reused_ids(_list_known_definitions(catalog, catalogs, evidence), evidence.backup.catalog)
@@ -283,6 +283,16 @@ def _list_known_definitions(catalog: Catalog, catalogs: list[Catalog], evidence:
     known = [item for source in catalogs for item in source.ensembles]
     known += (item for item in evidence.inventory.deleted_ensembles if item.id in stored_ids)
     return [item for item in known if catalog.find_ensemble(item.id)]
+
+
+def _apply_specification(catalog: Catalog, evidence: Evidence) -> Catalog:
+    """A start on empty disks may have stored `catalog` with the defaults of a new cluster."""
+    specification = evidence.config.get_specification()
+    ensembles = (
+        replace(item, specification=specification) if item.id == DEFAULT_ENSEMBLE_ID else item
+        for item in catalog.ensembles
+    )
+    return replace(catalog, ensembles=tuple(ensembles))
 
 
 def _renumber_catalog(catalog: Catalog, catalogs: list[Catalog], first_number: int) -> Catalog:

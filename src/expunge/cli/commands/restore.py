@@ -108,6 +108,7 @@ def run_restore(
         discards_unread_data=discard_unread,
         replaces_metadata=replace_metadata,
     )
+    mode: RestoreMode | None = "replace" if replace else "copy" if copy else None
     stored = read_stored_cluster(data_directory)
     cluster = load_cluster_config(config).cluster if config else ClusterConfig()
     with contextlib.ExitStack() as stack:
@@ -125,7 +126,7 @@ def run_restore(
             stack.enter_context(lock_data_directory(data_directory))
             if stored is None:
                 write_restore_marker(data_directory)
-            deployment = resolve_local_deployment(data_directory, config, nodes, metadata, base_port)
+            deployment = resolve_local_deployment(data_directory, config, nodes, metadata, base_port, restore_mode=mode)
         deployment = dataclasses.replace(deployment, skips_archive_check=skip_archive_check)
         progress = stack.enter_context(create_progress())
         task_id = progress.add_task("Restoring shards", total=None)
@@ -140,7 +141,6 @@ def run_restore(
 
         observer = RestoreObserver(report_progress, report_result)
         source = _open_bucket_backup(backup_bucket, backup_id) if backup_bucket else Backup(backup) if backup else None
-        mode: RestoreMode | None = "replace" if replace else "copy" if copy else None
         deployment = apply_restore_mode(deployment, mode, read_cluster_id(source) if source else None)
         restore_deployment(deployment, source, options, observer)
 

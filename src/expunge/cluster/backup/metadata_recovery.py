@@ -46,7 +46,7 @@ async def start_local_metadata(deployment: Deployment, *, replaces_metadata: boo
     """Yield the metadata store of `expunge up`. With `replaces_metadata`, any store that fails is replaced."""
     async with contextlib.AsyncExitStack() as stack:
         if _is_metadata_lost(deployment):
-            _rename_metadata(deployment)
+            rename_metadata(deployment)
         try:
             store = await stack.enter_async_context(_start_metadata(deployment))
         except ExpungeError as error:
@@ -56,7 +56,7 @@ async def start_local_metadata(deployment: Deployment, *, replaces_metadata: boo
                 raise UnavailableError(
                     f"{error}. Nothing was changed: remove the cause, or pass --replace-metadata if the store is lost"
                 ) from error
-            _rename_metadata(deployment)
+            rename_metadata(deployment)
             store = await stack.enter_async_context(_start_metadata(deployment))
         yield store
 
@@ -111,7 +111,7 @@ def _is_metadata_lost(deployment: Deployment) -> bool:
     return sum((directory / "member").is_dir() for directory in directories) <= len(directories) // 2
 
 
-def _rename_metadata(deployment: Deployment) -> None:
+def rename_metadata(deployment: Deployment) -> None:
     suffix = datetime.now(UTC).strftime(".replaced-%Y%m%dT%H%M%S%f")
     for directory in filter(Path.exists, _list_metadata_directories(deployment)):
         logger.warning("the metadata store is replaced; the old one is %s", directory.rename(f"{directory}{suffix}"))

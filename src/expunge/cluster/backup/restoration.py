@@ -436,6 +436,9 @@ class Restoration:
         has_data = any(get_object_kind(key) is not ObjectKind.MANIFEST for key in inventory.readable_keys)
         for node, disk in self._disks.descriptions.items():
             disk_specification = stored_specification or disk.specification
+            if not specification.ensemble.has_checked_ids:  # Empty disks check their ids, which changes no stored one.
+                ensemble = replace(disk_specification.ensemble, has_checked_ids=False)
+                disk_specification = replace(disk_specification, ensemble=ensemble)
             has_own_objects = bool(disk.groups) and has_data and not self._options.discards_newer_records
             # A node with an empty disk has the defaults of a new cluster, and has copied its entries from its peers.
             has_own_erasures = has_own_entries and bool(disk.groups or stored_specification)

@@ -16,6 +16,7 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from expunge.cluster.backup.directory import Backup
+from expunge.cluster.identity import describe_copy_in_place
 from expunge.config import DEFAULT_CLUSTER_ID, ProcessSettings
 from expunge.errors import (
     ClusterReplacedError,
@@ -24,13 +25,13 @@ from expunge.errors import (
     InvalidInputError,
     UnavailableError,
 )
-from expunge.identity.claims import Incarnation, RestoreMode, judge_claim, raise_incarnation
+from expunge.identity.claims import Claim, Incarnation, RestoreMode, judge_claim, raise_incarnation
 from expunge.recovery.evidence import ArchiveContents, BackupContents, LedgerContents
 from expunge.recovery.ledger_copies import LedgerCopies
 from expunge.services.controller.archive_client import ArchiveClient
 from expunge.storage.archive.claims import take_over
 from expunge.storage.archive.ledger_archive import ARCHIVE_KEY, ArchiveRecord
-from expunge.storage.archive.location import create_claim
+from expunge.storage.archive.location import create_claim, read_location
 from expunge.storage.archive.records import get_location_key
 from expunge.storage.archive.search import ArchiveSearch, create_archive, find_archives
 from expunge.storage.ledger.client import Ledger
@@ -105,6 +106,7 @@ class RestoreArchives:
             source = await self._find_archives(self._source_id)
             other_archives, error = [*source.archives, *source.unchosen_archives], error or source.error
             conflict = conflict or source.conflict
+            self._check_copy_location(source.get_highest_claim())
         if conflict:
             raise InvalidInputError(
                 "the cluster was founded again with other [ensemble] keys than those of this restore, so its later"
@@ -167,6 +169,12 @@ class RestoreArchives:
         if not self._has_own_ledger:
             client = ArchiveClient(self._settings, ledger)
             await client.write_record(client.configured_record)
+
+    def _check_copy_location(self, source_claim: Claim | None) -> None:
+        """The source's directory may be emptied, or from a release that did not store its path."""
+        is_local = self._settings.is_local_cluster
+        if is_local and source_claim and source_claim.location.members == read_location(self._settings).members:
+            raise InvalidInputError(describe_copy_in_place(self._source_id, source_claim.location))
 
     def _check_claims(self, search: ArchiveSearch) -> None:
         # Empty disks that do not find their archive found a cluster, whose claim may be above that of the backup's.

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from expunge.catalog import DEFAULT_ENSEMBLE_ID
 from expunge.cluster.backup.directory import Backup
 from expunge.cluster.backup.member_replacement import replace_lost_members
-from expunge.cluster.backup.metadata_recovery import connect_to_metadata, start_local_metadata
+from expunge.cluster.backup.metadata_recovery import connect_to_metadata, rename_metadata, start_local_metadata
 from expunge.cluster.backup.restoration import (
     Restoration,
     RestoreObserver,
@@ -200,7 +200,9 @@ async def _restore_with_own_processes(
     observer: RestoreObserver,
 ) -> None:
     settings, stored = deployment.list_processes()[0], read_stored_cluster(deployment.data_directory)
-    if stored is None and deployment.config.cluster.etcd_endpoints:
+    has_managed_etcd = deployment.config.cluster.has_managed_etcd()
+    is_new_copy = stored is not None and deployment.is_new_copy(stored)
+    if (stored is None or is_new_copy) and deployment.config.cluster.etcd_endpoints:
         await _check_etcd_prefix_is_unused(settings)
     async with contextlib.AsyncExitStack() as stack:
         await stack.enter_async_context(Supervisor(dataclasses.replace(deployment, roles=("store",))).run_processes())
@@ -208,6 +210,8 @@ async def _restore_with_own_processes(
         restoration = Restoration(settings, identity, pool, backup, options, deployment.restore_mode)
         # The checks precede the start of the metadata store, which may replace it.
         await restoration.read_sources(stored.config.get_specification() if stored else None)
+        if stored and is_new_copy and settings.node not in stored.config.cluster.nodes and has_managed_etcd:
+            rename_metadata(deployment)  # Its members would call the original's ports.
         store_deployment(deployment, identity.model_version)
         store = await stack.enter_async_context(
             start_local_metadata(deployment, replaces_metadata=options.replaces_metadata)
