@@ -68,6 +68,9 @@ class InMemoryDatabase(LedgerDatabase):
     def check_file(self):
         pass
 
+    def scrub_files(self):
+        """The database has no file."""
+
     def scrub_rows(self):
         """No simulated fault damages a row."""
 
