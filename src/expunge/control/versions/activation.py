@@ -5,6 +5,10 @@ serve the last one, and activates it once half of them hold it. A version that m
 If each predictor loaded whichever version was the latest, they would skip different ones, and under a stream of
 versions no half would ever hold the same (journal/decisions/leases-from-memory.md).
 
+A predictor without a lease must load the active version before the grantors require a later one. So while most are
+catching up, activations are *paced*: all of them load one version, and the reducers compute one sum
+(journal/bugs/serving-restart-under-load.md).
+
 Nothing here is durable, and no promise depends on it. Polls are answered from committed state while a commit is in
 progress, so a slow metadata store delays no activation.
 """
@@ -29,6 +33,9 @@ MIN_OFFER_SECONDS = 0.25
 MAX_OFFER_SECONDS = 16
 # A replaced offer can still be activated while it is one of this many.
 MAX_OFFER_COUNT = 3
+# The interval between paced activations doubles from the first value to the second. An acknowledgment waits as long.
+MIN_PACING_SECONDS = 1
+MAX_PACING_SECONDS = 16
 
 
 class VersionSnapshot(NamedTuple):
@@ -72,6 +79,8 @@ class VersionActivator:
         self._open_offers: list[VersionSnapshot] = []
         self._offer_seconds = MIN_OFFER_SECONDS
         self._offer_end_time = -math.inf
+        self._pacing_seconds = MIN_PACING_SECONDS
+        self._pacing_end_time = -math.inf
         self._page_log = DeltaLog(create_page_deltas)
         # Since when the committed version has been ahead of the active one, without an activation.
         self.waiting_since = math.inf
@@ -112,18 +121,36 @@ class VersionActivator:
             now >= self._offer_end_time or self._is_offer_unreadable(now)
         ):
             self._offer_committed_version(now)
-        if self._committed.version > self.active_version and (due_version > self.active_version or not predictor_count):
-            self._offer_committed_version(now)
-            self._activate_version(self._committed, now)
-        for offer in reversed(self._open_offers):
-            if self.is_version_loaded(offer.version, predictor_count):
-                self._activate_version(offer, now)
-                break
+        is_paced = self._predictors.is_majority_catching_up(get_promoted_id(self._active.header))
+        if not is_paced:
+            self._pacing_seconds, self._pacing_end_time = MIN_PACING_SECONDS, -math.inf
+        if snapshot := self._select_next_active(due_version, predictor_count, now):
+            if is_paced and now >= self._pacing_end_time:
+                self._pacing_end_time = now + self._pacing_seconds
+                self._pacing_seconds = min(2 * self._pacing_seconds, MAX_PACING_SECONDS)
+            self._activate_version(snapshot, now)
         # A predictor that has outlived an earlier cluster may state a higher version than this one has.
         applied_versions = self._predictors.list_applied_versions()
         served_version = max((item for item in applied_versions if item <= self._committed.version), default=0)
         self.applied_version = max(self.applied_version, served_version)
         self.served_version = served_version if predictor_count else math.inf
+
+    def _select_next_active(self, due_version: int, predictor_count: int, now: float) -> VersionSnapshot | None:
+        if self._committed.version <= self.active_version:
+            return None
+        is_due = due_version > self.active_version
+        if now < self._pacing_end_time and not is_due and not self._has_unreadable_model_been_replaced(now):
+            return None
+        if is_due or not predictor_count:
+            self._offer_committed_version(now)
+            return self._committed
+        loaded_offers = (item for item in self._open_offers if self.is_version_loaded(item.version, predictor_count))
+        return max(loaded_offers, key=lambda offer: offer.version, default=None)
+
+    def _has_unreadable_model_been_replaced(self, now: float) -> bool:
+        """Return whether the active version has a model that most predictors cannot read, and the committed one not."""
+        keys = set(self._predictors.list_unreadable_keys(now))
+        return bool(keys) and any(model.key in keys for _, model in self._list_replaced_models([self._active]))
 
     def is_version_loaded(self, version: int, predictor_count: int) -> bool:
         return 2 * self._predictors.count_holders(version) >= predictor_count
@@ -157,9 +184,12 @@ class VersionActivator:
 
     def list_retained_models(self) -> list[tuple[int, ObjectReference]]:
         """Return, with their shards, the models that a predictor may still load, less the committed ones."""
+        return self._list_replaced_models([self._active, *self._open_offers])
+
+    def _list_replaced_models(self, snapshots: list[VersionSnapshot]) -> list[tuple[int, ObjectReference]]:
         models = {
             voter: None
-            for snapshot in (self._active, *self._open_offers)
+            for snapshot in snapshots
             for page_index, page in snapshot.pages.items()
             if page is not (committed_page := self._committed.pages[page_index])
             for voter in find_changed_voters(committed_page, page).items()
@@ -176,10 +206,14 @@ class VersionActivator:
     ) -> VersionUpdate | None:
         """A predictor that lacks the active version gets that first, because the offer may never be loadable.
 
-        One that starts gets no offer before it has applied a version. One that knows a later version may have skipped
-        or abandoned a replaced offer, so it gets that again when it becomes active.
+        One that starts gets no offer before it has applied a version, nor does one without a lease while activations
+        are paced. One that knows a later version may have skipped or abandoned a replaced offer, so it gets that again
+        when it becomes active.
         """
-        is_starting = request.applied_version == NO_VERSION and not request.unreadable_keys
+        is_catching_up = request.applied_version == NO_VERSION or (
+            not request.has_lease and now < self._pacing_end_time
+        )
+        is_starting = is_catching_up and not request.unreadable_keys
         active_version, known_version = self._active.version, request.known_version
         needs_active = known_version < active_version or (is_starting and self._active is not _NO_SNAPSHOT)
         is_skipped = request.known_active_version < active_version < known_version

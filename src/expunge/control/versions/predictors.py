@@ -128,8 +128,20 @@ class PredictorRegistry:
         return list(self._predictors.values())
 
     def list_serving(self) -> list[Predictor]:
-        """One that is starting, or has lost its lease, delays neither a commit nor an activation."""
+        """One that is starting, or has lost its lease, delays no commit."""
         return [predictor for predictor in self._predictors.values() if predictor.is_serving]
+
+    def is_majority_catching_up(self, promoted_id: int) -> bool:
+        """Return whether more predictors lack a lease than have one.
+
+        The former exclude those of workers, which must not delay the nodes, and those that cannot load the model of the
+        ensemble `promoted_id`.
+        """
+        if 2 * self.serving_count >= len(self._predictors):
+            return False
+        polls = (predictor.poll for predictor in self._predictors.values() if not predictor.is_serving)
+        node_polls = (poll for poll in polls if not is_worker_name(poll.node_name))
+        return sum(promoted_id not in dict(poll.model_errors) for poll in node_polls) > self.serving_count
 
     def list_responsive(self, now: float) -> list[Predictor]:
         unresponsive_ids = self._find_unresponsive_ids(now)
