@@ -95,6 +95,14 @@ async def test_grantor_grants_nothing_directly_after_a_pause_in_which_a_replacem
         assert (await service.renew_lease(REQUEST)).granted_seconds == 5
 
 
+@pytest.mark.parametrize(("paused_seconds", "expected_seconds"), [(3, 5), (15, 5), (1200, 0)])
+async def test_only_a_pause_above_the_allowance_shortens_a_lease(monkeypatch, paused_seconds, expected_seconds):
+    async with run_grantor(lease_seconds=5) as (service, leader):
+        await leader.send_update(1, allowed_unchecked_seconds=20)
+        monkeypatch.setattr(LEASE_CLOCK, "_read_wall_clock", lambda: time.time() + paused_seconds)
+        assert (await service.renew_lease(REQUEST)).granted_seconds == expected_seconds
+
+
 async def test_grants_end_if_the_controllers_have_found_a_fork_and_not_if_they_cannot_read_the_archive():
     async with run_grantor(lease_seconds=60) as (service, leader):
         await leader.send_update(1)

@@ -2,6 +2,7 @@
 
 import pytest
 
+from expunge.identity.claims import ALLOWED_UNCHECKED_SECONDS
 from expunge.services.pauses import CHECK_TIMEOUT_SECONDS, READ_INTERVAL_SECONDS, PauseDetector
 
 
@@ -36,3 +37,14 @@ def test_check_that_spans_a_pause_counts_as_of_its_start(stalled_seconds):
         process.run_then_stall(0.25, stalled_seconds)
         process.pauses.record_check(start_time)
         assert process.pauses.get_unchecked_seconds() == pytest.approx(0.25 + stalled_seconds)
+
+
+@pytest.mark.parametrize(("running_seconds", "stalled_seconds"), [(0, 1), (0.25, 2.5), (2, 4), (3, 15)])
+def test_repeated_pauses_without_any_check_shorten_no_lease(running_seconds, stalled_seconds):
+    process = StallingProcess()
+    process.pauses.allowed_seconds = ALLOWED_UNCHECKED_SECONDS
+    for _ in range(100):
+        process.run_then_stall(running_seconds, stalled_seconds)
+        assert process.pauses.get_excess_seconds() == 0
+    process.run_then_stall(0, 60)
+    assert process.pauses.get_excess_seconds() >= 59.5 - ALLOWED_UNCHECKED_SECONDS

@@ -200,6 +200,7 @@ class PausedCluster(SimulatedCluster):
     def _start_monitor(self, client):
         self.lease_end_time = get_time()
         self._controller_pauses, self._grantor_pauses = PauseDetector(get_time), PauseDetector(get_time)
+        self._controller_pauses.allowed_seconds = self._grantor_pauses.allowed_seconds = self._run.allowed_seconds
         self._monitor = ReplacementMonitor(client, lambda: False, self._controller_pauses)
         coroutines = self._pause_repeatedly(), self._follow_clock(), self._grant_leases(), self._poll_controller()
         self._run.tasks += map(asyncio.create_task, (*coroutines, self._monitor.run_checks(lambda error: None)))
@@ -209,7 +210,7 @@ class PausedCluster(SimulatedCluster):
         generator = self._run.random
         while get_time() < FAULT_SECONDS:
             await self._sleep(generator.uniform(0, generator.choice([0.5, 10])), is_grantor=False)
-            end_time = get_time() + generator.uniform(0, generator.choice([1, 6, 40]))
+            end_time = get_time() + generator.uniform(0, generator.choice([1, 6, 40 + self._run.allowed_seconds]))
             self._stall_end_time = self._grantor_stall_end_time = end_time
             # The machines do not resume at the same instant.
             self._stall_end_time += generator.choice([0, generator.uniform(0, 0.4)])
@@ -221,7 +222,7 @@ class PausedCluster(SimulatedCluster):
 
     async def _grant_leases(self):
         while not self._is_refused:
-            if (seconds := self._lease_seconds - self._grantor_pauses.get_unchecked_seconds()) > 0:
+            if (seconds := self._lease_seconds - self._grantor_pauses.get_excess_seconds()) > 0:
                 self.lease_end_time = max(self.lease_end_time, get_time() + seconds)
             await self._sleep(READ_INTERVAL_SECONDS, is_grantor=True)
 
@@ -236,8 +237,9 @@ class PausedCluster(SimulatedCluster):
 
 
 class ReplacementRun:
-    def __init__(self, seed, original_class=SimulatedCluster):
-        self._original_class = original_class
+    def __init__(self, seed, original_class=SimulatedCluster, allowed_seconds=0):
+        """`allowed_seconds` is the original's `GrantorUpdate.allowed_unchecked_seconds`."""
+        self._original_class, self.allowed_seconds = original_class, allowed_seconds
         self.random = random.Random(seed)
         self.files, self.acknowledgments, self.clusters, self.tasks = {}, [], [], []
         self.backup, self.has_backup = None, asyncio.Event()

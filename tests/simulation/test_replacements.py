@@ -4,10 +4,11 @@ import secrets
 
 import pytest
 
+from expunge.identity.claims import ALLOWED_UNCHECKED_SECONDS
 from expunge.services import pauses
 from expunge.services.controller import incarnation
 from expunge.services.controller.archive_client import ArchiveSession
-from expunge.storage.archive import claims, records
+from expunge.storage.archive import claims, location, records
 from tests.simulation.checker import ViolationError
 from tests.simulation.replacements import PausedCluster, ReplacementRun
 
@@ -29,8 +30,10 @@ PLANTED_BUGS = {
 }
 
 
-def run_seed(seed, monkeypatch, *arguments):
+def run_seed(seed, monkeypatch, *arguments, claimed_seconds=0):
+    """Without `claimed_seconds`, the replacement's wait has no allowance that could hide a bug."""
     run = ReplacementRun(seed, *arguments)
+    monkeypatch.setattr(location, "ALLOWED_UNCHECKED_SECONDS", claimed_seconds)
     monkeypatch.setattr(records, "_open_shared_files", run.open_files)
     monkeypatch.setattr(secrets, "token_hex", lambda count: run.random.randbytes(count).hex())
     run.run_scenario()
@@ -58,6 +61,18 @@ def test_paused_original_serves_no_erased_user(monkeypatch):
     for seed in range(PAUSE_SEED_COUNT):
         print(f"{seed=}")
         run_seed(seed, monkeypatch, PausedCluster)
+
+
+def test_paused_original_with_an_allowance_serves_no_erased_user(monkeypatch):
+    for seed in range(PAUSE_SEED_COUNT):
+        print(f"{seed=}")
+        run_seed(seed, monkeypatch, PausedCluster, ALLOWED_UNCHECKED_SECONDS, claimed_seconds=ALLOWED_UNCHECKED_SECONDS)
+
+
+def test_replacement_that_ignores_the_allowance_is_found(monkeypatch):
+    with pytest.raises(ViolationError, match="stale prediction"):
+        for seed in range(PAUSE_SEED_COUNT):
+            run_seed(seed, monkeypatch, PausedCluster, ALLOWED_UNCHECKED_SECONDS)
 
 
 record_check = pauses.PauseDetector.record_check

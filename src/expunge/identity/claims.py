@@ -13,6 +13,9 @@ from msgspec.structs import replace
 
 # What the operator declares a restore away from the cluster's disks to be.
 RestoreMode = Literal["replace", "copy"]
+# From cluster version 2 on, the grantors give whole leases for this long after the start of a pause, without a check
+# for a replacement (`services/pauses.py`). Every replacement waits as much longer.
+ALLOWED_UNCHECKED_SECONDS = 20
 
 
 class Incarnation(Struct, frozen=True, order=True):
@@ -43,6 +46,12 @@ class Claim(Struct, frozen=True):
     location: Location
     # A replacement waits for the leases of this incarnation to expire.
     lease_seconds: float = 0
+    # The part of `lease_seconds` that is no lease, but ALLOWED_UNCHECKED_SECONDS. That field includes it so that a
+    # restore with release 0.8.0 waits for it too.
+    unchecked_seconds: float = 0
+
+    def get_max_lease_seconds(self) -> float:
+        return self.lease_seconds - self.unchecked_seconds
 
 
 class Verdict(enum.Enum):

@@ -57,7 +57,7 @@ class LedgerCopies:
         async for items in archive.iterate_items():
             self.add_items(contents, items)
         disks = await archive.read_disk_list() if is_own else []
-        lease_seconds = claim.lease_seconds if is_own and (claim := await archive.read_claim()) else 0
+        lease_seconds = claim.get_max_lease_seconds() if is_own and (claim := await archive.read_claim()) else 0
         return ArchiveContents(
             contents, archive.version, archive.change_number, archive.last_sequence, disks, lease_seconds
         )

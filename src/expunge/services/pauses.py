@@ -1,7 +1,8 @@
 """Detects a pause of this process, during which a replacement of the cluster may have erased users.
 
 A replacement waits for the periodic check of the claims (`storage/archive/claims.py`), which a paused cluster does not
-make. A lease therefore counts from the start of the pause until a check that began after it has ended.
+make. The time from the start of a pause until a check that began after it has ended is therefore *unchecked*. The
+replacement also waits for an allowance of such time, and any excess is deducted from the leases.
 """
 
 import asyncio
@@ -13,7 +14,7 @@ from expunge.services.clock import read_lease_clock
 # A longer gap between two readings of the clock is a pause. The wait of a replacement has room for a shorter one.
 MAX_GAP_SECONDS = 0.5
 READ_INTERVAL_SECONDS = 0.25
-# Neither an outage of the archive nor the lack of a leader may stop predictions for longer than this.
+# Neither an outage of the archive nor the lack of a leader may stop predictions for longer than this running time.
 CHECK_TIMEOUT_SECONDS = 3
 
 
@@ -21,6 +22,8 @@ class PauseDetector:
     def __init__(self, read_time: Callable[[], float] = read_lease_clock) -> None:
         # Set at the end of each pause, for the task that starts the check.
         self.has_resumed = asyncio.Event()
+        # See `GrantorUpdate.allowed_unchecked_seconds`.
+        self.allowed_seconds = 0.0
         self._read_time = read_time
         self._last_time = read_time()
         # The start of the first pause that no check has followed, and the end of the last one.
@@ -33,8 +36,12 @@ class PauseDetector:
         if (gap_seconds := now - self._last_time) <= MAX_GAP_SECONDS:
             self._waited_seconds += gap_seconds if self._pause_time < math.inf else 0
         else:
-            # Short pauses in a row share one timeout, or a starved process would never reach it.
-            self._waited_seconds = 0 if gap_seconds > CHECK_TIMEOUT_SECONDS else self._waited_seconds
+            # Short pauses in a row share one timeout, or a starved process would never reach it. It may have run for
+            # one interval of each gap, and for no other time.
+            if gap_seconds > max(CHECK_TIMEOUT_SECONDS, self.allowed_seconds):
+                self._waited_seconds = 0
+            elif self._pause_time < math.inf:
+                self._waited_seconds += READ_INTERVAL_SECONDS
             self._pause_time, self._resume_time = min(self._pause_time, self._last_time + MAX_GAP_SECONDS), now
             self.has_resumed.set()
         if self._waited_seconds >= CHECK_TIMEOUT_SECONDS:
@@ -45,6 +52,10 @@ class PauseDetector:
     def get_unchecked_seconds(self) -> float:
         """Return the time since the start of a pause that no check has followed, or 0."""
         return max(0.0, self.read_time() - self._pause_time)
+
+    def get_excess_seconds(self) -> float:
+        """Return the unchecked time for which a replacement does not wait."""
+        return max(0.0, self.get_unchecked_seconds() - self.allowed_seconds)
 
     def record_check(self, start_time: float, unchecked_seconds: float = 0) -> None:
         """Record a check that began at `start_time`. If another process made it, pass its `get_unchecked_seconds`."""

@@ -467,7 +467,11 @@ class Leader:
             is_expired = now >= poll.arrival_time + POLL_SECONDS
             # A term's first write to the archive includes its claim.
             update = machine.grantors.answer_poll(
-                poll.request, poll.arrival_time, is_expired, machine.archive.version > 0
+                poll.request,
+                poll.arrival_time,
+                is_expired,
+                machine.archive.version > 0,
+                machine.shards.catalog.cluster_version,
             )
             if update is None:
                 self._serving_polls.append(poll)

@@ -19,6 +19,7 @@ from expunge.control.quorum.grantor import compute_retention_seconds
 from expunge.control.quorum.lease import NO_VERSION
 from expunge.control.state.write_batch import WriteBatch, load_values
 from expunge.formats import Message
+from expunge.identity.claims import ALLOWED_UNCHECKED_SECONDS
 from expunge.protocol import GrantorReport, GrantorUpdate, PollGrantor
 
 GRANTORS_KEY = "grantors"
@@ -191,7 +192,12 @@ class GrantorTracker:
             self.min_version = int(max([self.min_version, *versions]))
 
     def answer_poll(
-        self, request: PollGrantor, arrival_time: float, is_expired: bool, has_archived_claim: bool = False
+        self,
+        request: PollGrantor,
+        arrival_time: float,
+        is_expired: bool,
+        has_archived_claim: bool = False,
+        cluster_version: int = 1,
     ) -> GrantorUpdate | None:
         has_changes = (
             request.report.commit_number < self._announced_commit_number
@@ -210,6 +216,7 @@ class GrantorTracker:
             countdown_seconds=self._find_countdown_end() - arrival_time,
             max_lease_seconds=record.get_lease_seconds(request.node_name),
             long_lease_seconds=self._serving.long_lease_seconds if has_archived_claim else 0,
+            allowed_unchecked_seconds=ALLOWED_UNCHECKED_SECONDS if cluster_version >= 2 else 0,
         )
 
     def _find_countdown_end(self) -> float:

@@ -69,11 +69,11 @@ class GrantorService:
 
     def renew_lease(self, request: RenewLease) -> asyncio.Future[LeaseReply]:
         self._count_pauses()
-        return _create_done_future(self._renew_lease(request, read_clock(), self._pauses.get_unchecked_seconds()))
+        return _create_done_future(self._renew_lease(request, read_clock(), self._pauses.get_excess_seconds()))
 
     def renew_leases(self, batch: RenewLeases) -> asyncio.Future[list[LeaseReply | None]]:
         self._count_pauses()
-        now, unchecked_seconds = read_clock(), self._pauses.get_unchecked_seconds()
+        now, unchecked_seconds = read_clock(), self._pauses.get_excess_seconds()
         replies: list[LeaseReply | None] = []
         for request in batch.requests:
             try:
@@ -127,7 +127,7 @@ class GrantorService:
         """A superseded poll is not cancelled, because only a call that stays unanswered detects a frozen leader."""
         while poller_number == self._poller_number:
             # Only a lease that a pause has shortened noticeably is worth a commit.
-            if self._pauses.get_unchecked_seconds() > URGENT_PAUSE_SHARE * self._lease_seconds:
+            if self._pauses.get_excess_seconds() > URGENT_PAUSE_SHARE * self._lease_seconds:
                 self._grantor.require_current_leader()
             sent_time = read_clock()
             poll = self._grantor.create_poll(sent_time)
@@ -171,6 +171,7 @@ class GrantorService:
     async def _send_poll(self, poll: PollGrantor, sent_time: float, call: Awaitable[GrantorUpdate]) -> None:
         skipped_seconds, start_time = self._count_pauses(), self._pauses.read_time()
         update, previous = await call, self._grantor.update
+        self._pauses.allowed_seconds = update.allowed_unchecked_seconds
         self._pauses.record_check(start_time, update.unchecked_seconds)
         # On the monotonic clock, a poll that was sent before a pause is older than it seems.
         self._grantor.apply_update(poll, sent_time - (self._count_pauses() - skipped_seconds), update, read_clock())

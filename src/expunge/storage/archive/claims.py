@@ -56,8 +56,8 @@ class ClaimDirectory:
         if claim.incarnation in await self.list_incarnations():
             data = await self._files.read_file(self._get_key(claim.incarnation))
             with contextlib.suppress(msgspec.DecodeError):
-                lease_seconds = max(claim.lease_seconds, msgspec.json.decode(data, type=Claim).lease_seconds)
-                claim = msgspec.structs.replace(claim, lease_seconds=lease_seconds)
+                lease_seconds = msgspec.json.decode(data, type=Claim).get_max_lease_seconds() + claim.unchecked_seconds
+                claim = msgspec.structs.replace(claim, lease_seconds=max(claim.lease_seconds, lease_seconds))
         await self._files.write_file(self._get_key(claim.incarnation), msgspec.json.encode(claim))
 
     async def repair_claim(self, claim: Claim) -> bool:

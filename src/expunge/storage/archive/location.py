@@ -5,14 +5,13 @@ from collections.abc import Iterable
 from pathlib import Path
 
 from expunge.config import NodeConfig, ProcessSettings, Quorum
-from expunge.identity.claims import Claim, Incarnation, Location
+from expunge.identity.claims import ALLOWED_UNCHECKED_SECONDS, Claim, Incarnation, Location
 from expunge.storage.quorum_view import open_quorum_view
 
 
 def create_claim(settings: ProcessSettings, incarnation: Incarnation) -> Claim:
-    return Claim(
-        settings.cluster_id, incarnation, read_location(settings), settings.config.serving.get_max_lease_seconds()
-    )
+    wait_seconds = settings.config.serving.get_max_lease_seconds() + ALLOWED_UNCHECKED_SECONDS
+    return Claim(settings.cluster_id, incarnation, read_location(settings), wait_seconds, ALLOWED_UNCHECKED_SECONDS)
 
 
 def read_location(settings: ProcessSettings) -> Location:

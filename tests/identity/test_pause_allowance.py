@@ -1,0 +1,29 @@
+"""The grantors use an allowance for pauses only if every replacement waits for it."""
+
+import pytest
+from msgspec.structs import replace
+
+from expunge.identity.claims import ALLOWED_UNCHECKED_SECONDS, Incarnation
+from expunge.storage.archive import claims
+from expunge.storage.archive.backends import DirectoryFiles
+from expunge.storage.archive.location import create_claim
+from tests.control.versions.test_acknowledgment import ServingDriver
+from tests.support.identities import create_settings
+
+
+@pytest.mark.parametrize(("cluster_version", "expected_seconds"), [(1, 0), (2, ALLOWED_UNCHECKED_SECONDS)])
+def test_allowance_starts_with_cluster_version_2(cluster_version, expected_seconds):
+    driver = ServingDriver()
+    driver.machine.shards.apply_catalog(replace(driver.machine.shards.catalog, cluster_version=cluster_version))
+    driver.advance_time(2)
+    assert {grantor.update.allowed_unchecked_seconds for grantor in driver.grantors.values()} == {expected_seconds}
+
+
+async def test_claim_has_the_allowance_once_in_the_field_that_release_0_8_0_waits_for(tmp_path):
+    directory = claims.ClaimDirectory(DirectoryFiles(tmp_path), ".")
+    claim = create_claim(create_settings(tmp_path, "abc"), Incarnation(1, "token"))
+    await directory.write_claim(replace(claim, lease_seconds=30, unchecked_seconds=0))
+    for _ in range(2):
+        await directory.write_claim(claim)
+        stored = await directory.read_highest_claim()
+        assert (stored.lease_seconds, stored.get_max_lease_seconds()) == (30 + ALLOWED_UNCHECKED_SECONDS, 30)
