@@ -34,7 +34,7 @@ from faults.recovery_faults import RECOVERY_KINDS
 from faults.replication import list_durable_keys, wait_until_replicated
 from faults.scenarios import DEFAULT_LEASE_SECONDS, Scenario
 from faults.scripted_erasure import ScriptedErasure
-from faults.slow_faults import SLOW_KINDS
+from faults.slow_faults import SLOW_KINDS, STALL_KINDS
 from faults.worker_faults import WORKER_KINDS
 from faults.workload import RecoveryError, Workload
 
@@ -51,6 +51,7 @@ KIND_GROUPS = {
     | DAMAGE_FAULT_KINDS
     | ARCHIVE_KINDS,
     "slow": SLOW_KINDS,
+    "stall": STALL_KINDS,
     "agent": AGENT_KINDS,
     "directed": DIRECTED_KINDS,
     "recovery": RECOVERY_KINDS,

@@ -3,12 +3,10 @@
 import asyncio
 import contextlib
 import io
-import ssl
 import time
 from collections.abc import Awaitable, Callable, Sequence
 from typing import Any
 
-import aiohttp
 import msgspec
 import numpy as np
 import pyarrow as pa
@@ -18,7 +16,7 @@ from expunge.config import Config
 from expunge.errors import EnsembleBusyError, ExpungeError
 from expunge.privacy.bodies import ReceiptRequest
 from faults.history import Erasure, ErasureCall, History, IngestCall, PredictCall, ReceiptCall, Record, StatusCall
-from faults.timeouts import limit_running_time
+from faults.sender import HttpRequest, Sender
 
 # Short, so that a frozen predictor has recent requests to answer when it resumes.
 PREDICT_TIMEOUT_SECONDS = 2.5
@@ -47,9 +45,8 @@ class RecordingClients:
         """Later calls use `token` and the current content of the authority's file, on new connections."""
         ca_file = self._cluster.tls.ca_file if self._cluster.tls else None
         self.sdk = AsyncClient(self._cluster.list_urls("gateway"), token, ca_file=ca_file)
-        connector = aiohttp.TCPConnector(limit=0, ssl=ssl.create_default_context(cafile=ca_file) if ca_file else True)
-        self._session = aiohttp.ClientSession(connector=connector, headers={"Authorization": f"Bearer {token}"})
-        self._resources.push_async_callback(self._session.close)
+        self._sender, self._token = Sender(ca_file), token
+        self._resources.push_async_callback(self._sender.close)
         self._resources.push_async_callback(self.sdk.close)
 
     @property
@@ -151,27 +148,20 @@ class RecordingClients:
         timeout_seconds: float = GATEWAY_TIMEOUT_SECONDS,
     ) -> tuple[dict[str, Any], Any]:
         """Return the fields of a Call, and the decoded reply or None."""
-        method, data = ("GET", None) if body is None else ("POST", msgspec.json.encode(body))
-        headers = {"Content-Type": "application/json", **(headers or {})}
-        sent_at, reply, error = time.monotonic(), None, ""
-        try:
-            async with (
-                limit_running_time(timeout_seconds),
-                self._session.request(method, url + path, data=data, headers=headers) as response,
-            ):
-                content, status = await response.read(), response.status
-        except (aiohttp.ClientError, TimeoutError) as failure:
-            status, error = 0, type(failure).__name__
+        data = None if body is None else msgspec.json.encode(body)
+        headers = {"Authorization": f"Bearer {self._token}", "Content-Type": "application/json", **(headers or {})}
+        response = await self._sender.send_request(HttpRequest(url + path, data, headers, timeout_seconds))
+        status, reply, error = response.status, None, ""
+        if 0 < status < 300:
+            reply = msgspec.json.decode(response.content, type=reply_type)
+            if reply_type is api.Prediction and response.headers.get("expunge-version") != str(reply.version):
+                status, error = 500, "the Expunge-Version header differs from the body"
+        elif status in (429, 503) and "retry-after" not in response.headers:
+            status, error = 500, f"status {status} came without Retry-After"
         else:
-            if status < 300:
-                reply = msgspec.json.decode(content, type=reply_type)
-                if reply_type is api.Prediction and response.headers.get("Expunge-Version") != str(reply.version):
-                    status, error = 500, "the Expunge-Version header differs from the body"
-            elif status in (429, 503) and "Retry-After" not in response.headers:
-                status, error = 500, f"status {status} came without Retry-After"
-            else:
-                error = content.decode(errors="replace")
-        return _create_fields("http", sent_at, status, error) | {"url": url}, reply
+            error = response.content.decode(errors="replace")
+        fields = _create_fields("http", response.sent_at, status, error)
+        return fields | {"url": url, "replied_at": response.replied_at}, reply
 
 
 async def export_rows(client: AsyncClient) -> list[tuple[str, str, str, int]]:

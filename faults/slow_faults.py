@@ -4,9 +4,10 @@ Each reports the predictors and grantors that it may stop. `checks/availability.
 """
 
 import asyncio
+import itertools
 import math
 from collections.abc import AsyncIterator
-from contextlib import AsyncExitStack, asynccontextmanager
+from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from functools import partial
 
 from faults import namespaces
@@ -92,6 +93,34 @@ async def cut_off_zone(target: Target) -> AsyncIterator[str]:
         yield f"with {[node.name for node in inside]}"
 
 
+@asynccontextmanager
+async def stall_repeatedly(role: str, target: Target) -> AsyncIterator[str]:
+    """The processes of `role` stop again and again, as on busy CPUs. This excuses no failed prediction."""
+
+    async def stall_processes() -> None:
+        for processes in itertools.cycle(groups):
+            async with freeze_processes(processes):
+                await asyncio.sleep(target.generator.uniform(0.6, 3.5))
+            await asyncio.sleep(target.generator.uniform(0, 0.2))
+
+    # One node's at a time, so that a majority always runs.
+    if not all(groups := [node.list_processes(role) for node in target.cluster.nodes]):
+        raise FaultMissedError
+    stalls = asyncio.create_task(stall_processes())
+    try:
+        yield "and each other one in turn"
+    finally:
+        stalls.cancel()
+        with suppress(asyncio.CancelledError):
+            await stalls
+
+
+@asynccontextmanager
+async def stall_grantors_without_leader(target: Target) -> AsyncIterator[str]:
+    async with freeze_etcd(target), stall_repeatedly("grantor", target) as detail:
+        yield detail
+
+
 _define_kind = partial(FaultKind, lease_counts=(2, 5), reports_impairment=True, needs_namespaces=True)
 
 # A disk is delayed only by itself: the harness would wait for it too, if another fault wrote to it.
@@ -104,4 +133,13 @@ SLOW_KINDS = {
     "refuse_connections": _define_kind(refuse_connections, 6, needs_peers=True),
     "answer_with_errors": _define_kind(answer_with_errors, 8, needs_peers=True, needs_namespaces=False),
     "cut_off_zone": _define_kind(cut_off_zone, 3, lease_counts=(0, 2), needs_peers=True, is_exclusive=True),
+}
+
+_define_stall = partial(_define_kind, weight=1, lease_counts=(3, 4), needs_namespaces=False, is_exclusive=True)
+
+# Not in SLOW_KINDS, whose seeds would then draw other faults.
+STALL_KINDS = {
+    "stall_grantors": _define_stall(partial(stall_repeatedly, "grantor"), needs_peers=True),
+    "stall_grantors_without_leader": _define_stall(stall_grantors_without_leader, needs_peers=True),
+    "stall_controllers": _define_stall(partial(stall_repeatedly, "controller")),
 }
