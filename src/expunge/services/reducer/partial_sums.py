@@ -2,6 +2,9 @@
 
 The models of a partial sum stay cached, because the next sum subtracts a replaced model after the sweeper may have
 deleted it. They are copies and not mappings, so they keep no deleted file on the disk (P8).
+
+A sum is *cold* if it shares no model with a cached one, as after a start. It can take longer than its callers wait, and
+every later sum of those shards derives from it. So cold sums run one at a time, and one that has started always ends.
 """
 
 import asyncio
@@ -19,6 +22,7 @@ from expunge.services.model_reads import ModelReader
 from expunge.services.sums.protocol import StripeId, VoterSet
 from expunge.services.sums.result_cache import ByteLimit, ResultCache
 from expunge.services.sums.stripes import Stripe, StripeLayout, add_voter_checksums, run_arithmetic, verify_checksums
+from expunge.transport.quorum import discard_peer_error
 
 logger = logging.getLogger(__name__)
 
@@ -50,12 +54,30 @@ class PartialSums:
             MAX_CACHED_COUNT, MAX_RUNNING_COUNT, ByteLimit(MAX_SUM_BYTES, lambda _: layout.sum_bytes, MIN_CACHED_COUNT)
         )
         self._slots = asyncio.Semaphore(max(MAX_SUM_BYTES // max(layout.sum_bytes, 1), 1))
+        self._cold_sum: asyncio.Task[PartialSum] | None = None
+
+    def close(self) -> None:
+        if self._cold_sum:
+            self._cold_sum.cancel()
 
     async def get_stripe(self, stripe_id: StripeId) -> Stripe:
         key = StripeId(stripe_id.voters, 0, stripe_id.count)
         return (await self.cache.get_result(key, lambda: self._compute_sum(key))).stripes[stripe_id.index]
 
     async def _compute_sum(self, key: StripeId) -> PartialSum:
+        while key.voters and all(cached.voters.isdisjoint(key.voters) for cached in self.cache.results):
+            if self._cold_sum is None:
+                self._cold_sum = asyncio.create_task(self._build_sum(key))
+                self._cold_sum.add_done_callback(self._end_cold_sum)
+                return await asyncio.shield(self._cold_sum)
+            await asyncio.wait([self._cold_sum])
+        return self.cache.find_result(key) or await self._build_sum(key)
+
+    def _end_cold_sum(self, task: asyncio.Task[PartialSum]) -> None:
+        self._cold_sum = None
+        discard_peer_error(task)
+
+    async def _build_sum(self, key: StripeId) -> PartialSum:
         async with self._slots:
             self.cache.reserve_bytes(self._layout.sum_bytes)
             accumulators, added_voters = await self._subtract_from_nearest_sum(key.voters)

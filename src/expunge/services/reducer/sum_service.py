@@ -91,6 +91,7 @@ class SumService:
         ]
 
     def close(self) -> None:
+        self._partial_sums.close()
         for cache in self._caches:
             cache.close()
 
