@@ -87,8 +87,10 @@ class PageReader:
             self._is_read_due.set()
 
     def _record_failure(self) -> None:
-        self._failed_version = self._loader.get_known_version()
-        self._request_read()
+        """After any other failure, each predictor would add the sum of another version to the reducers' overload."""
+        if self._loader.unreadable_keys or self._loader.list_model_errors():
+            self._failed_version = self._loader.get_known_version()
+            self._request_read()
 
     async def _read_version(self) -> None:
         """Start to load the required version if the store has it, and otherwise the committed one."""

@@ -3,8 +3,9 @@
 The models of a partial sum stay cached, because the next sum subtracts a replaced model after the sweeper may have
 deleted it. They are copies and not mappings, so they keep no deleted file on the disk (P8).
 
-A sum is *cold* if it shares no model with a cached one, as after a start. It can take longer than its callers wait, and
-every later sum of those shards derives from it. So cold sums run one at a time, and one that has started always ends.
+A sum is *cold* if it has many models and no cached one is near it, as after a start. It can take longer than its
+callers wait, and every later sum of those shards derives from it. So cold sums run one at a time, and one that has
+started always ends.
 """
 
 import asyncio
@@ -34,6 +35,8 @@ MAX_SUM_BYTES = 256 * 1024**2
 # A substitute alternates between two sums for each part, so it keeps two of any size.
 MIN_CACHED_COUNT = 2
 SUPERSEDED_IDLE_SECONDS = 1
+# A smaller sum takes about as long as one slow read, for which it should not wait.
+MIN_COLD_VOTER_COUNT = 16
 # The models that one sum holds at a time, beside the cache.
 MAX_BATCH_BYTES = 64 * 1024**2
 
@@ -65,7 +68,7 @@ class PartialSums:
         return (await self.cache.get_result(key, lambda: self._compute_sum(key))).stripes[stripe_id.index]
 
     async def _compute_sum(self, key: StripeId) -> PartialSum:
-        while key.voters and all(cached.voters.isdisjoint(key.voters) for cached in self.cache.results):
+        while len(key.voters) >= MIN_COLD_VOTER_COUNT and not self._list_near_keys(key.voters):
             if self._cold_sum is None:
                 self._cold_sum = asyncio.create_task(self._build_sum(key))
                 self._cold_sum.add_done_callback(self._end_cold_sum)
@@ -102,11 +105,14 @@ class PartialSums:
             if any(get_placement_group(voter.reference.key) in groups for voter in key.voters):
                 self.cache.drop_result(key)
 
+    def _list_near_keys(self, voters: VoterSet) -> list[StripeId]:
+        """Return the cached sums that differ from `voters` by fewer models than those have, the nearest first."""
+        distances = {key: len(key.voters ^ voters) for key in self.cache.results}
+        return sorted((key for key in distances if distances[key] < len(voters)), key=distances.__getitem__)
+
     async def _subtract_from_nearest_sum(self, voters: VoterSet) -> tuple[Accumulators, VoterSet]:
         """Return new accumulators that hold a subset of `voters`, and the voters that they lack."""
-        for key in sorted(self.cache.results, key=lambda key: len(key.voters ^ voters)):
-            if len(key.voters ^ voters) >= len(voters):
-                break
+        for key in self._list_near_keys(voters):
             removed_models = self._models.find_models(removed_voters := key.voters - voters)
             if len(removed_models) == len(removed_voters):
                 base = self.cache.results[key].accumulators
