@@ -256,6 +256,9 @@ No program can decide these cases. Each entry has the argument.
 
 ## Fixed bugs
 
+- [Repeated short pauses stop all predictions](bugs/serving-short-pauses-stop-leases.md)
+- [After a restart of all nodes, nothing is served while ingest and erasures continue](bugs/serving-restart-under-load.md)
+- [The fault harness excused its own stalls without a limit](bugs/harness-excuses-its-stalls.md)
 - [An upgraded cluster that has started on empty disks refuses its own backups](bugs/restore-refuses-backup-of-upgraded-cluster.md)
 - [`restore --copy` writes to its original](bugs/restore-copy-writes-to-the-original.md)
 - [A revoked or retired token still works](bugs/secrets-revoked-token-still-works.md)

@@ -1,6 +1,6 @@
 # The fault harness counted its own stall as a predictor's timeout
 
-Status: fixed.
+Status: fixed. [A later change](harness-excuses-its-stalls.md) has replaced the second part of the fix.
 
 ## Found by
 

@@ -1,0 +1,39 @@
+# Repeated short pauses stop all predictions
+
+Status: fixed.
+
+## Found by
+
+The independent, model-run test of availability. It is the likely cause of the fault campaign's earlier failures on busy machines.
+
+## How it showed
+
+With etcd stopped and the grantors stopped for 3 s one at a time, 196 of 311 predictions got `this predictor holds no lease`, although a majority always ran. The tester also saw it with all processes at 10% of the CPU; that did not show here.
+
+## Cause
+
+[The rule for a paused original](identity-paused-original-serves.md) deducted all time since the start of a pause from a lease, until the leader had listed the archive's claims. After 2.5 s nothing was granted. Its timeout of 3 s did not bound that:
+every gap above 3 s restarted it, and it counted only the time between two readings without a gap, of which a starved process has none.
+
+## Fix
+
+The rule exists only for a replacement, so the replacement now pays. It waits 20 s longer, and only unchecked time above 20 s shortens a lease. A gap restarts the timeout only above that allowance, and else counts as 0.25 s, for which the process may have run.
+
+The leader sends the allowance from cluster version 2 on. That alone would not be safe: 0.8.0 can still restore a backup from before the finalization, and replace the finalized cluster with its shorter wait. So a claim's `lease_seconds` includes the allowance, and a new
+field says how much of it is no lease.
+
+A timeout on the wall clock was rejected. After a pause of an hour, a run of 10 ms and a pause of 3 s, it would grant a lease before any check.
+
+## Cost
+
+`restore --replace` and a start with `--moved` wait 31.5 s, in place of 10.5 s. If a leader of 0.8.0 rewrites the claim in a rolling upgrade, it drops the new field. The claim then reads as a lease of 25 s, so a later replacement waits 21 s more, and the
+first acknowledgment after a recovery waits 26 s.
+
+Until the finalization, the old rule applies.
+
+## Tests
+
+- `tests/faults/test_stall_campaign.py`, on real processes at the default lease
+- `tests/services/test_pauses.py` and `tests/services/test_grantor.py`
+- `tests/identity/test_pause_allowance.py`
+- `tests/simulation/test_replacements.py`: 300 seeds with the allowance, and the planted bug that the replacement ignores it. The earlier seeds and planted bugs run with the replacement's old wait, so that the longer one hides none.
