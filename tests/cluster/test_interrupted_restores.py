@@ -50,7 +50,7 @@ def test_new_directory_founds_no_cluster_until_its_restore_has_finished(start_cl
             shutil.rmtree(path) if path.is_dir() else path.unlink()
     get_archive_directory(cluster).mkdir()
     arguments = ["restore", "--backup", tmp_path / "backup", "--allow-lost-ledger", "--replace", "--skip-archive-check"]
-    arguments += ["--nodes", 1]
+    arguments += ["--original-stopped", "--nodes", 1]
     arguments += ["--data-directory", cluster.data_directory, "--base-port", cluster.base_port]
 
     interrupt_restore("expunge.cluster.backup.directory:Backup._verify_references", arguments)

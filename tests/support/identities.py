@@ -80,7 +80,7 @@ class Disks:
     async def erase_user(self, label):
         await self.archive.append_entries(create_chain(1, label, self.archive.head), self.archive.version + 1)
 
-    async def restore_backup(self, backup, mode):
+    async def restore_backup(self, backup, mode, probe=None):
         """Return the labels of the erasures that the restore applies. `backup` is None for `--from-disks`."""
         record, contents = await self.client.read_record(), None
         nodes = LedgerContents(archive_record=record, commit_number=int(record is not None))
@@ -91,7 +91,7 @@ class Disks:
         archives.check_cluster_ids(has_objects=False)
         contents, _ = await archives.read_archives(LedgerCopies(b""))
         if mode == "replace":
-            await archives.replace_cluster(self.client.ledger)
+            await archives.replace_cluster(self.client.ledger, probe)
             contents, _ = await archives.read_archives(LedgerCopies(b""))
         elif mode == "copy":
             await archives.record_copy(self.client.ledger)

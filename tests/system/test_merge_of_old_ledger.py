@@ -36,7 +36,7 @@ def test_merge_applies_the_erasures_of_an_old_member(tmp_path, is_archive_lost):
             client.erase(["erased"], wait="purged")
         nodes.stop_nodes("abc")
         replace_directory(tmp_path / "archive", None if is_archive_lost else tmp_path / "old-archive")
-        restore_on_new_machines(nodes, *["--skip-archive-check"] * is_archive_lost)
+        restore_on_new_machines(nodes, *["--skip-archive-check", "--original-stopped"] * is_archive_lost)
         nodes.stop_nodes("dex")
         nodes.launch_nodes("a", "dexa", "--restore")
         nodes.start_nodes("dex", "dexa", "--restore")

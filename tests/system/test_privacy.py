@@ -362,7 +362,14 @@ def test_version_check_compares_no_sequences_across_a_lost_ledger(start_cluster,
     for directory in [cluster.data_directory / "node-0", *cluster.data_directory.glob("*archive*")]:
         shutil.rmtree(directory)
     get_json_output(
-        "restore", "--backup", tmp_path / "backup", "--allow-lost-ledger", "--replace", "--skip-archive-check", *options
+        "restore",
+        "--backup",
+        tmp_path / "backup",
+        "--allow-lost-ledger",
+        "--replace",
+        "--original-stopped",
+        "--skip-archive-check",
+        *options,
     )
     cluster.start()
     with cluster.create_client() as client:

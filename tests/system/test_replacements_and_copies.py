@@ -4,6 +4,7 @@ import shutil
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
+import psutil
 import pytest
 
 from expunge import Client
@@ -116,7 +117,7 @@ def test_paused_original_answers_nothing_after_its_replacement(create_cluster, t
     assert get_prediction_status(original) == 200
     original.signal_processes(signal.SIGSTOP)
     try:
-        restore_backup(original, create_cluster("replacement"), "--replace").check_returncode()
+        restore_backup(original, create_cluster("replacement"), "--replace", "--original-stopped").check_returncode()
     finally:
         original.signal_processes(signal.SIGCONT)
     statuses = set()
@@ -127,6 +128,22 @@ def test_paused_original_answers_nothing_after_its_replacement(create_cluster, t
 
     wait_until(has_seen_replacement)
     assert statuses | {get_prediction_status(original)} == {503}
+
+
+def test_replacement_is_refused_while_the_original_has_no_running_controller(create_cluster, tmp_path):
+    original, replacement = create_cluster("original"), create_cluster("replacement")
+    original.start()
+    ingest_records(original)
+    run_backup(original, tmp_path / "backup")
+    children = psutil.Process(original.supervisor.pid).children(recursive=True)
+    (controller,) = (process for process in children if "node-0/controller" in " ".join(process.cmdline()))
+    controller.suspend()
+    try:
+        refusal = restore_backup(original, replacement, "--replace")
+    finally:
+        controller.resume()
+    assert refusal.returncode == 1 and "has not confirmed its stop" in refusal.stderr
+    wait_until(lambda: list_problem_codes(original) == ["cluster_replaced"])
 
 
 def test_replacement_has_what_its_original_acknowledged_in_the_bucket(create_cluster, mock_s3, tmp_path):

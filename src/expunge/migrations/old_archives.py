@@ -51,13 +51,16 @@ class OldArchive(LedgerArchive):
         self.is_chosen = False
 
     async def read_claim(self) -> Claim:
+        return await super().read_claim() or await self.read_initial_claim()
+
+    async def read_initial_claim(self) -> Claim:
         """Until the first claim, the owner record gives the location of incarnation 0."""
         owner = self.link.owner
         if os.path.isabs(path := owner.locations[0]):
             location = Location((f"{owner.host_name or socket.gethostname()}:{path}",))
         else:
             location = Location(owner.locations, max(owner.generation, FIRST_QUORUM_GENERATION))
-        return await super().read_claim() or Claim(self._cluster_id, Incarnation(), location)
+        return Claim(self._cluster_id, Incarnation(), location)
 
     async def read_layout(self) -> ShardLayout:
         return await super().read_layout() or self.link.layout

@@ -36,6 +36,7 @@ def run_restore(
     backup_id: str | None = None,
     from_disks: bool = False,
     replace: bool = False,
+    original_stopped: bool = False,
     copy: bool = False,
     data_directory: Path = DEFAULT_DATA_DIRECTORY,
     config: Path | None = None,
@@ -65,6 +66,9 @@ def run_restore(
         Restore from what the nodes still hold, which needs no backup.
     replace
         Away from the cluster's disks: take its place. It keeps its id and its archive, and the old disks stop serving.
+    original_stopped
+        With --replace: the original is off or destroyed, and so cannot confirm its stop. If it runs after all, it
+        can serve erased users.
     copy
         Away from the cluster's disks: create a second cluster with its own id, which does not affect the original.
     data_directory
@@ -102,11 +106,14 @@ def run_restore(
         raise InvalidInputError("--discard-newer-records discards the records that --from-disks restores: pass one")
     if replace and copy:
         raise InvalidInputError("a restore is a replacement or a copy: pass --replace or --copy, not both")
+    if original_stopped and not replace:
+        raise InvalidInputError("--original-stopped needs --replace")
     options = RestoreOptions(
         accepts_lost_ledger=allow_lost_ledger,
         discards_newer_records=discard_newer_records,
         discards_unread_data=discard_unread,
         replaces_metadata=replace_metadata,
+        is_original_stopped=original_stopped,
     )
     mode: RestoreMode | None = "replace" if replace else "copy" if copy else None
     stored = read_stored_cluster(data_directory)

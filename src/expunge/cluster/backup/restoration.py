@@ -19,6 +19,7 @@ from msgspec.structs import replace
 from expunge.api import RecoveryReport
 from expunge.cluster.backup.directory import Backup
 from expunge.cluster.backup.free_space import check_free_space
+from expunge.cluster.backup.original_stop import OriginalProbe
 from expunge.cluster.backup.record_merge import RecordMerge, ReportProgress
 from expunge.cluster.backup.restore_archives import RestoreArchives
 from expunge.cluster.backup.surviving_disks import SurvivingDisks
@@ -58,6 +59,7 @@ from expunge.recovery.shards import ShardPlan
 from expunge.services.bases.client import restore_base
 from expunge.services.ensemble_models import check_model_version
 from expunge.services.identity import IDENTITY_KEY
+from expunge.storage.archive.location import read_location
 from expunge.storage.ledger.client import Ledger
 from expunge.storage.metadata.commit_log import CommitLog, Position, read_position
 from expunge.storage.metadata.interface import MetadataStore
@@ -83,6 +85,8 @@ class RestoreOptions:
     discards_unread_data: bool = False
     # Replace a metadata store that does not answer, although it may be intact.
     replaces_metadata: bool = False
+    # With --replace, the original is known to be stopped, although it cannot confirm that.
+    is_original_stopped: bool = False
 
 
 @dataclass(frozen=True)
@@ -136,6 +140,8 @@ class Restoration:
         self._copies = LedgerCopies(identity.key_fingerprint)
         # The members whose ledgers have answered.
         self._ledger_nodes: list[NodeConfig] = []
+        needs_confirmation = mode == "replace" and not options.is_original_stopped
+        self._original_probe = OriginalProbe(pool, read_location(settings)) if needs_confirmation else None
 
     async def read_sources(self, stored_specification: TrainingSpecification | None = None) -> None:
         """Read the ledgers and list the disks. Raise InvalidInputError for any fault that shows without the metadata.
@@ -171,6 +177,8 @@ class Restoration:
             ),
         )
         _create_plan(self._evidence)
+        if self._original_probe:
+            await self.archives.list_running_originals(self._original_probe)
 
     async def restore_cluster(self, store: MetadataStore, position: Position, observer: RestoreObserver) -> None:
         """If another restore can run, `position` must precede `read_sources`, whose listing would lack its objects."""
@@ -218,7 +226,7 @@ class Restoration:
 
     async def _replace_cluster(self, ledger: Ledger, evidence: Evidence) -> Evidence:
         """Fence the original, and return `evidence` with what that has written since it was collected."""
-        await self.archives.replace_cluster(ledger)
+        await self.archives.replace_cluster(ledger, self._original_probe)
         archives, has_unread_archive = await self.archives.read_archives(self._copies)
         evidence = dataclasses.replace(evidence, archives=archives, has_unread_archive=has_unread_archive)
         if not self._cluster.s3:

@@ -16,6 +16,7 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from expunge.cluster.backup.directory import Backup
+from expunge.cluster.backup.original_stop import STOP_ADVICE, OriginalProbe
 from expunge.cluster.identity import describe_copy_in_place
 from expunge.config import DEFAULT_CLUSTER_ID, ProcessSettings
 from expunge.errors import (
@@ -25,7 +26,8 @@ from expunge.errors import (
     InvalidInputError,
     UnavailableError,
 )
-from expunge.identity.claims import Claim, Incarnation, RestoreMode, judge_claim, raise_incarnation
+from expunge.identity.claims import Claim, Incarnation, Location, RestoreMode, judge_claim, raise_incarnation
+from expunge.identity.provisional_claims import create_provisional_claim, is_provisional
 from expunge.recovery.evidence import ArchiveContents, BackupContents, LedgerContents
 from expunge.recovery.ledger_copies import LedgerCopies
 from expunge.services.controller.archive_client import ArchiveClient
@@ -127,8 +129,22 @@ class RestoreArchives:
         contents += [await copies.read_archive(archive, is_own=False) for archive in other_archives]
         return contents, error is not None
 
-    async def replace_cluster(self, ledger: Ledger) -> None:
-        """Fence the source, and record the new incarnation in `ledger`. Then call `read_archives` again."""
+    async def list_running_originals(self, probe: OriginalProbe) -> list[Location]:
+        """Raises InvalidInputError if a cluster that may run with the source's id could not confirm its stop."""
+        if self._search.error or not self._search.archives:
+            raise InvalidInputError(f"without its ledger archive the original cannot be found, so {STOP_ADVICE}")
+        locations = []
+        for archive in self._search.list_last_archives():
+            claims = [claim for claim in await archive.claims.read_claims() if not is_provisional(claim)]
+            if claim := claims[-1] if claims else await archive.read_initial_claim():
+                locations.append(claim.location)
+        return await probe.list_running(locations)
+
+    async def replace_cluster(self, ledger: Ledger, probe: OriginalProbe | None) -> None:
+        """Fence the source, and record the new incarnation in `ledger`. Then call `read_archives` again.
+
+        `probe` is None if the operator has declared that the source is stopped.
+        """
         client, search = ArchiveClient(self._settings, ledger), self._search
         local = create_claim(self._settings, self.incarnation)
         # The archive with the highest claim may be lost.
@@ -139,6 +155,10 @@ class RestoreArchives:
         try:
             for archive in archives:
                 await archive.write_link()
+            if probe and (locations := await self.list_running_originals(probe)):
+                for archive in archives:
+                    await archive.claims.write_claim(create_provisional_claim(claim))
+                await probe.wait_until_stopped(locations)
             await take_over([archive.claims for archive in archives], claim)
         except ClusterReplacedError as error:
             raise ConflictError("another replacement has claimed the ledger archive meanwhile") from error

@@ -11,6 +11,7 @@ from msgspec import msgpack
 from expunge.config import ProcessSettings
 from expunge.errors import ClusterReplacedError, IdentityConflictError, UnavailableError
 from expunge.identity.claims import Claim, Incarnation, is_replaced, plan_start
+from expunge.identity.provisional_claims import is_provisional
 from expunge.services.controller.archive_client import ArchiveClient
 from expunge.services.pauses import PauseDetector
 from expunge.storage.archive.claims import CHECK_PAUSE_SECONDS, READ_TIMEOUT_SECONDS, create_replaced_error, take_over
@@ -44,6 +45,8 @@ async def claim_archives(client: ArchiveClient, search: ArchiveSearch, is_at_res
     claim = plan_start(local, stored, is_moved=settings.is_moved)
     if stored and claim is None:
         raise IdentityConflictError(describe_other_location(settings.cluster_id, stored.location))
+    if claim and is_provisional(claim):
+        raise IdentityConflictError("the original has not confirmed its stop: run `expunge restore --replace` again")
     if claim is None or claim.incarnation == local.incarnation:
         return False
     # A first incarnation fences nothing, so it needs no claim in a previous location, and may get its own later.

@@ -224,6 +224,10 @@ class LedgerArchive:
         """Return the highest claim."""
         return await self.claims.read_highest_claim()
 
+    async def read_initial_claim(self) -> Claim | None:
+        """Return what precedes the first file of `claims`. See `OldArchive`."""
+        return None
+
     async def write_link(self) -> int:
         """Let the cluster id lead to this directory, and return the number of files written. See `OldArchive`."""
         return 0

@@ -1,0 +1,122 @@
+"""A replacement waits until its original has confirmed its stop."""
+
+import contextlib
+import socket
+
+import pytest
+from msgspec.structs import replace
+
+from expunge.cluster.backup import original_stop
+from expunge.cluster.backup.original_stop import OriginalProbe, OriginalState
+from expunge.cluster.ports import reserve_ports
+from expunge.config import NodeConfig
+from expunge.control.quorum.grantor import Grantor, RenewLease
+from expunge.errors import (
+    ClusterReplacedError,
+    ConflictError,
+    IdentityConflictError,
+    InvalidInputError,
+    NotLeaderError,
+)
+from expunge.identity.claims import Location
+from expunge.protocol import GetLedgerHead, GrantorUpdate
+from expunge.transport.rpc import RpcPool, RpcServer
+from tests.identity.test_starts import start_with_erasure
+from tests.support.disks import read_files
+from tests.support.identities import Disks, write_old_archive
+
+OWN_LOCATION = Location(("replacement",))
+
+
+class FixedProbe(OriginalProbe):
+    """`states` has that of each host that has not stopped."""
+
+    def __init__(self, **states):
+        super().__init__(None, OWN_LOCATION)
+        self._states = states
+
+    async def _fetch_member_state(self, node):
+        return self._states.get(node.host, OriginalState.STOPPED)
+
+
+@pytest.fixture(autouse=True)
+def omit_confirmation_wait(monkeypatch):
+    monkeypatch.setattr(original_stop, "CONFIRMATION_TIMEOUT_SECONDS", 0)
+
+
+async def test_unreachable_majority_is_refused_without_a_write(create_settings, tmp_path):
+    original, replacement = await start_with_erasure(create_settings("abc")), Disks(create_settings("xyz"))
+    expected_files = read_files(tmp_path / "archive", "*/*/*/*")
+    with pytest.raises(InvalidInputError, match=r"cannot be reached.*--original-stopped"):
+        await replacement.restore_backup(
+            original, "replace", FixedProbe(a=OriginalState.UNREACHABLE, b=OriginalState.UNREACHABLE)
+        )
+    assert read_files(tmp_path / "archive", "*/*/*/*") == expected_files
+    probe = FixedProbe(a=OriginalState.UNREACHABLE)
+    assert await replacement.restore_backup(original, "replace", probe) == {"original"}
+
+
+@pytest.mark.parametrize("is_old", [False, True])
+async def test_original_that_goes_on_is_refused_in_every_attempt(create_settings, is_old):
+    settings, probe = create_settings("abc"), FixedProbe(a=OriginalState.RUNNING, b=OriginalState.RUNNING)
+    original = await (write_old_archive(settings, "old", "original") if is_old else start_with_erasure(settings))
+    for hosts in ("uvw", "xyz", "xyz"):
+        with pytest.raises(ConflictError, match=r"at a:8700.*has not confirmed"):
+            await Disks(create_settings(hosts)).restore_backup(original, "replace", probe)
+    with pytest.raises(IdentityConflictError, match="has not confirmed"):
+        await Disks(create_settings("xyz")).start_cluster()
+    replacement = Disks(create_settings("xyz"))
+    await replacement.restore_backup(original, "replace", FixedProbe())
+    assert await replacement.start_cluster() == {"original"}
+
+
+async def test_original_without_a_readable_archive_needs_the_declaration(create_settings, tmp_path):
+    original = await start_with_erasure(create_settings("abc"))
+    (tmp_path / "archive").rename(tmp_path / "unmounted")
+    replacement = Disks(create_settings("xyz", skips_archive_check=True))
+    with pytest.raises(InvalidInputError, match="--original-stopped"):
+        await replacement.restore_backup(original, "replace", FixedProbe())
+
+
+async def test_directory_of_up_is_stopped_only_on_this_machine(tmp_path):
+    probe = FixedProbe()
+    assert await probe.list_running([Location((f"{socket.gethostname()}:{tmp_path}",))]) == []
+    with pytest.raises(InvalidInputError, match="cannot be reached"):
+        await probe.list_running([Location((f"other-machine:{tmp_path}",))])
+
+
+@pytest.mark.parametrize(
+    ("controller_error", "grantor_state", "is_running"),
+    [
+        (None, None, False),
+        (None, "granting", True),
+        (NotLeaderError, "suspended", True),
+        (ClusterReplacedError, "granting", True),
+        (ClusterReplacedError, "suspended", False),
+        (ClusterReplacedError, "uninitialized", False),
+    ],
+)
+async def test_member_confirms_with_its_controller_and_its_grantor(controller_error, grantor_state, is_running):
+    grantor = Grantor("a", 5, 0)
+    if grantor_state != "uninitialized":
+        update = GrantorUpdate(1, 1, ("a",), 7, 7, countdown_seconds=1000, max_lease_seconds=5)
+        grantor.apply_update(replace(grantor.create_poll(0), is_linearizable=True), 0, update, 0)
+    if grantor_state == "suspended":
+        grantor.suspend_grants()
+
+    async def refuse_request(request):
+        raise controller_error("refused")
+
+    async def renew_lease(request):
+        return grantor.renew_lease(request, 1)
+
+    async with contextlib.AsyncExitStack() as stack:
+        node = NodeConfig("a", base_port=reserve_ports(1, stack.enter_context(contextlib.ExitStack())))
+        services = {"controller": controller_error, "grantor": grantor_state}
+        for service in filter(services.get, services):
+            server = RpcServer("token", None, {GetLedgerHead: refuse_request, RenewLease: renew_lease})
+            await server.start(node.host, node.get_port(service))
+            stack.push_async_callback(server.close)
+        probe = OriginalProbe(await stack.enter_async_context(RpcPool("token", None)), OWN_LOCATION)
+        location = Location((f"{node.host}:{node.base_port}",), 1)
+        assert await probe.list_running([location]) == [location] * is_running
