@@ -256,6 +256,9 @@ No program can decide these cases. Each entry has the argument.
 
 ## Fixed bugs
 
+- [Empty disks beside an unmounted archive learn a purged user again](bugs/unmounted-archive-founds-new-cluster.md)
+- [A rollback that has lost records reports none, and a late request clears a report](bugs/rollback-reports-no-loss.md)
+- [A replaced cluster keeps serving purged users](bugs/replaced-cluster-keeps-serving.md)
 - [Repeated short pauses stop all predictions](bugs/serving-short-pauses-stop-leases.md)
 - [After a restart of all nodes, nothing is served while ingest and erasures continue](bugs/serving-restart-under-load.md)
 - [The fault harness excused its own stalls without a limit](bugs/harness-excuses-its-stalls.md)

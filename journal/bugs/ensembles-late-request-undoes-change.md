@@ -25,8 +25,8 @@ quorum's `generation`. The leader refuses an outdated one with `state_changed`. 
 now includes a deletion. A quorum change is polled, so the SDK reads the generation again for each poll.
 
 For plain HTTP without a precondition, the gateway fixes the revision at the start of the request. Before each attempt it makes one call to
-the leader and then checks that the client is still connected. That also covers `confirm-retention` and `accept-recovery`, which have no
-precondition. It cannot help if a proxy keeps the abandoned connection open, or, for the routes other than those of ensembles, if the
+the leader and then checks that the client is still connected. That also covers `confirm-retention` and `accept-recovery`, whose
+[preconditions](rollback-reports-no-loss.md) came later. It cannot help if a proxy keeps the abandoned connection open, or, for the routes other than those of ensembles, if the
 gateway is paused between the check and the call.
 
 The catalog's own revision was rejected as the precondition: the end of any build raises it, and concurrent creations of two ensembles would

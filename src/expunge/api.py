@@ -167,6 +167,9 @@ class ErasureItemResults(Struct, frozen=True):
 
 # A request of an erasure with this header is answered without the search for damaged spellings of its ids.
 DEFER_ID_SEARCH_HEADER = "Expunge-Defer-Id-Search"
+# They make a request that is delivered late fail. A gateway of release 0.8.0 ignores them.
+SEEN_VERSION_HEADER = "Expunge-Seen-Version"
+SEEN_CUTOFF_HEADER = "Expunge-Seen-Cutoff"
 
 
 class DeferredIdSearch(Struct, frozen=True):
@@ -360,6 +363,8 @@ class RecoveryReport(Struct, frozen=True):
     has_unread_archive: bool
     # The ledger was lost without an archive, so any erasure since this time may be lost.
     erasures_unknown_since: datetime | None = None
+    # The disks were rolled back to this time. The archive shows no later change, but misses those of its own outage.
+    changes_unknown_since: datetime | None = None
 
 
 class RecoveryAcceptance(Struct, frozen=True):

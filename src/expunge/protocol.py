@@ -1,5 +1,6 @@
 """The requests that processes send to the leader, and their replies. The rules of `formats.py` apply to them too."""
 
+from datetime import date
 from typing import Generic, Literal, TypeVar
 
 from msgspec import field
@@ -739,10 +740,15 @@ class ConfirmRetention(Request[bytes], frozen=True):
     """Return the JSON of `api.RetentionStatus`."""
 
     max_age_days: int
+    # The request is refused if it would confirm a later cutoff.
+    seen_cutoff: date | None = None
 
 
 class AcceptRecovery(Request[bytes], frozen=True):
     """Return the JSON of `api.RecoveryAcceptance`."""
+
+    # The request is refused if the report is of a later version.
+    seen_version: int | None = None
 
 
 class GetCatalog(Request[Catalog], frozen=True):

@@ -119,7 +119,7 @@ def test_start_on_empty_disks_is_unhealthy_and_a_restore_corrects_the_receipts_o
         assert "recovery_unaccepted" not in list_problem_codes(client)
 
 
-def test_rollback_is_a_health_problem_only_if_it_loses_changes(start_cluster, tmp_path):
+def test_rollback_reports_whether_it_is_known_to_have_lost_changes(start_cluster, tmp_path):
     cluster = start_with_backup(start_cluster, tmp_path / "backup", create_archive_config(tmp_path), node_count=1)
     take_snapshot(cluster, tmp_path / "snapshot")
     snapshot_time = datetime.now(UTC)
@@ -127,7 +127,9 @@ def test_rollback_is_a_health_problem_only_if_it_loses_changes(start_cluster, tm
         client.erase(["u0"], wait="purged")
     roll_back_disks(cluster, tmp_path / "snapshot")
     with cluster.create_client() as client:
-        assert "recovery_unaccepted" not in list_problem_codes(client)
+        assert "recovery_unaccepted" in list_problem_codes(client)
+        report = client.accept_recovery()
+        assert report.changes_lost_since is None and report.changes_unknown_since < snapshot_time
         client.ingest([create_canary("late")])
         client.erase(["u1"], wait="purged")
         run_backup(cluster, tmp_path / "newer-backup")

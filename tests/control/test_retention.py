@@ -1,5 +1,7 @@
 """The cutoff follows only an accepted setting and clock, and shards apply it in turn while they vote."""
 
+from datetime import date
+
 import msgspec
 import pytest
 from msgspec.structs import replace
@@ -61,6 +63,19 @@ def test_clock_jump_pauses_retention_until_it_is_confirmed(driver):
     assert record_cutoff(driver) == 900
     assert "retention_unconfirmed" in [problem.code for problem in create_status(driver.machine, "", 0).problems]
     driver.run_iteration(protocol.ConfirmRetention(100))
+    assert record_cutoff(driver) == 930
+
+
+def test_late_confirmation_does_not_confirm_a_later_cutoff(driver):
+    late_request = protocol.ConfirmRetention(100, date.min)
+    driver.run_iteration(late_request)
+    driver.clock_offset_seconds = 33 * SECONDS_PER_DAY
+    driver.advance_time(TICK_SECONDS)
+    with pytest.raises(ConflictError, match="the cutoff has advanced"):
+        driver.run_iteration(late_request)
+    assert record_cutoff(driver) == 900
+    seen_cutoff = create_status(driver.machine, "", 0).retention.unconfirmed_cutoff
+    driver.run_iteration(protocol.ConfirmRetention(100, seen_cutoff))
     assert record_cutoff(driver) == 930
 
 

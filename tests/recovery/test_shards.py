@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from expunge.catalog import get_ensemble_id
 from expunge.control.status.summary import create_status
-from expunge.errors import EnsembleBusyError, InvalidInputError
+from expunge.errors import EnsembleBusyError, InvalidInputError, StateChangedError
 from expunge.protocol import AcceptRecovery, DeleteEnsemble, PinShard, PromoteEnsemble, UnreadData
 from expunge.recovery.evidence import Inventory, LedgerContents, OldState
 from expunge.recovery.shards import ShardCondition
@@ -121,16 +121,28 @@ def test_deleted_ensemble_returns_only_as_a_source_and_is_never_promoted(driver,
     assert (repeated_plan.record.report.ensemble, repeated_plan.record.report.previous_ensemble) == ("second", None)
 
 
-@pytest.mark.parametrize(("change_count", "is_problem"), [(0, False), (1, True), (None, True)])
-def test_rollback_is_a_problem_until_it_is_accepted_unless_it_lost_nothing(change_count, is_problem):
+def test_late_acceptance_leaves_the_report_of_a_later_recovery():
+    driver = ControlDriver()
+    late_request = AcceptRecovery(driver.machine.versions.header.version)
+    execute_plan(driver, collect_evidence(driver, archives=[create_archive(LedgerContents(), 1000, None)]))
+    with pytest.raises(StateChangedError):
+        driver.run_iteration(late_request)
+    assert has_problem(driver)
+    driver.run_iteration(AcceptRecovery(driver.machine.versions.header.version))
+    assert not has_problem(driver)
+
+
+@pytest.mark.parametrize(("change_count", "is_loss_known"), [(0, False), (1, True), (None, True)])
+def test_rollback_is_a_problem_until_it_is_accepted(change_count, is_loss_known):
     driver = ControlDriver()
     change_number = None if change_count is None else driver.machine.header.change_number + change_count
     execute_plan(driver, collect_evidence(driver, archives=[create_archive(LedgerContents(), 1000, change_number)]))
-    assert has_problem(driver) == is_problem
+    report = driver.machine.recovery.get_unseen_report()
+    assert (bool(report.changes_lost_since), not report.changes_unknown_since) == (is_loss_known, is_loss_known)
     # A second recovery, which loses nothing itself, keeps the report.
     later_archive = create_archive(LedgerContents(), driver.commit_number + 1000, driver.machine.header.change_number)
     execute_plan(driver, collect_evidence(driver, archives=[later_archive]))
-    assert has_problem(driver) == is_problem
+    assert has_problem(driver)
     driver.run_iteration(AcceptRecovery())
     # An unread archive may hold any erasure.
     execute_plan(driver, collect_evidence(driver, has_unread_archive=True))

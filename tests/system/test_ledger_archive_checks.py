@@ -72,11 +72,14 @@ def purge_user_without_records(cluster, user_id):
 
 def test_members_with_separate_directories_are_reported_and_a_rollback_brings_nobody_back(tmp_path):
     with MachineCluster(tmp_path) as cluster:
+        # Only a cluster that already has records runs on such directories.
+        launch_in_own_directories(cluster)
+        ingest_records(cluster)
         for name in NODE_NAMES:
+            cluster.stop_node(name)
             config_path = tmp_path / name / "etc" / "expunge.toml"
             config_path.write_text(config_path.read_text().replace(str(tmp_path / "archive"), "/proc/self/cwd/mount"))
         launch_in_own_directories(cluster)
-        ingest_records(cluster)
         with cluster.create_client() as client:
             wait_until(lambda: "archive_not_shared" in [problem.code for problem in client.get_status().problems], 30)
             assert client.get_status().health == "degraded"
@@ -102,6 +105,7 @@ def test_members_with_separate_directories_are_reported_and_a_rollback_brings_no
             for name in set(NODE_NAMES) - {leader_name}:
                 shutil.rmtree(tmp_path / name / "mount", ignore_errors=True)
                 (tmp_path / name / "mount").symlink_to(tmp_path / leader_name / "mount")
+            client.accept_recovery()
             wait_until(lambda: client.get_status().health == "healthy")
         check_erased_users(cluster, ["u1"], version)
 

@@ -3,10 +3,13 @@
 import asyncio
 import contextlib
 from collections.abc import Callable, Mapping
+from datetime import date
 from typing import Any, BinaryIO
 from urllib.parse import quote, urlencode
 
 from expunge.api import (
+    SEEN_CUTOFF_HEADER,
+    SEEN_VERSION_HEADER,
     AuditResult,
     ClusterStatus,
     ClusterVersion,
@@ -25,7 +28,7 @@ from expunge.client.bodies import (
     encode_json,
 )
 from expunge.client.gateways import Gateways
-from expunge.client.session import HttpRequest, decode_reply
+from expunge.client.session import JSON_HEADERS, HttpRequest, decode_reply
 from expunge.client.version_order import VersionOrder
 from expunge.config import TrainingSpecification, check_json_values
 from expunge.errors import (
@@ -221,12 +224,16 @@ class AdministrationClient:
     async def confirm_retention(self, max_age_days: int) -> RetentionStatus:
         """Let the configured `max_age_days` take effect, permanently. Any other value raises ConflictError."""
         body = encode_json({"max_age_days": max_age_days}, "max_age_days")
-        reply = await self._gateways.call(HttpRequest("POST", "/v1/retention/confirmation", body))
+        retention = (await self._fetch_cluster_status()).retention
+        seen_cutoff = (retention.unconfirmed_cutoff if retention else None) or date.min
+        headers = {**JSON_HEADERS, SEEN_CUTOFF_HEADER: seen_cutoff.isoformat()}
+        reply = await self._gateways.call(HttpRequest("POST", "/v1/retention/confirmation", body, headers))
         return decode_reply(reply, RetentionStatus)
 
     async def accept_recovery(self) -> RecoveryReport | None:
         """Return the report of the last recovery, and clear its health problem. None: there has been none."""
-        reply = await self._gateways.call(HttpRequest("POST", "/v1/recovery/acceptance"))
+        headers = {**JSON_HEADERS, SEEN_VERSION_HEADER: str((await self._fetch_cluster_status()).version)}
+        reply = await self._gateways.call(HttpRequest("POST", "/v1/recovery/acceptance", headers=headers))
         return decode_reply(reply, RecoveryAcceptance).report
 
     async def finalize_upgrade(self) -> int:

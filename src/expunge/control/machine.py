@@ -55,6 +55,7 @@ from expunge.errors import (
     InvariantError,
     NotFoundError,
     OutdatedReleaseError,
+    UnavailableError,
 )
 from expunge.format_versions import CONTROL_STATE_FORMAT
 from expunge.formats import LedgerEntry, LedgerHead
@@ -242,6 +243,7 @@ class ControlMachine:
                 shard, attempt = self.trainers.get_attempt(request.attempt_id)
                 self.transitions.record_failure(shard, attempt, request.message, self.now, request.is_transient)
             case protocol.OpenIngest():
+                self._check_archive_is_mounted()
                 self.ingest.check_capacity()
                 if request.is_bulk:
                     members = self.membership.list_running_members(self.now)
@@ -281,9 +283,9 @@ class ControlMachine:
                 # A new leader learns of the request from the poll.
                 self.transitions.request_audit(self.get_shard(request.shard_index), request.ticket, self.now)
             case protocol.ConfirmRetention():
-                self.retention.confirm_setting(request.max_age_days, self.unix_time)
+                self.retention.confirm_setting(request.max_age_days, self.unix_time, request.seen_cutoff)
             case protocol.AcceptRecovery():
-                return msgspec.json.encode(self.recovery.accept_report())
+                return msgspec.json.encode(self.recovery.accept_report(request.seen_version))
             case protocol.RemoveNode(is_drain=True):
                 check_drain(self.membership, request.name, self.config.cluster.s3 is not None, self.now)
                 self.membership.remove_member(request.name, self.now, request.disk_id)
@@ -361,6 +363,13 @@ class ControlMachine:
                     if may_have_retained_values(self.shards.catalog.cluster_version):
                         self._request_migrations()
                     self.ensembles.set_cluster_version(versions.highest_version)
+
+    def _check_archive_is_mounted(self) -> None:
+        """Below an empty mount point, a cluster that has lost its disks looks new, and would accept erased users."""
+        if not self.header.last_batch_number and not self.archive.is_shared:
+            raise UnavailableError(
+                "a new cluster accepts no records until a second member sees its ledger archive; see `expunge status`"
+            )
 
     def _commit_batch(self, request: protocol.CommitBatch, attempt: OpenIngestAttempt) -> int:
         if request.object is not None:

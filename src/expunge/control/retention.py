@@ -22,7 +22,7 @@ from expunge.control.nodes.trainers import TrainerPool
 from expunge.control.shards import ShardTransitions
 from expunge.control.state.entities import HEADER_KEY, Shard
 from expunge.control.state.write_batch import load_values
-from expunge.errors import ConflictError, UnavailableError
+from expunge.errors import ConflictError, StateChangedError, UnavailableError
 from expunge.formats import LedgerEntry
 
 RETENTION_KEY = "retention"
@@ -112,11 +112,17 @@ class RetentionManager:
                 "the new retention cutoff takes effect once the ledger and its archive have it; see `expunge status`"
             )
 
-    def confirm_setting(self, max_age_days: int, unix_time: float) -> None:
+    def confirm_setting(self, max_age_days: int, unix_time: float, seen_cutoff: date | None) -> None:
         if max_age_days != self._max_age_days:
             raise ConflictError(
                 f"the leader's [retention] max_age_days is {self._max_age_days or 'not set'}, not {max_age_days}: set"
                 " it on every node and restart them first"
+            )
+        status = self.create_status(unix_time)
+        if seen_cutoff and status and status.unconfirmed_cutoff and status.unconfirmed_cutoff > seen_cutoff:
+            raise StateChangedError(
+                f"the cutoff has advanced to {status.unconfirmed_cutoff} since this request was sent: check the"
+                " leader's clock, and confirm again"
             )
         self._accepted_time = unix_time
         self._save_acceptance(max_age_days, self._get_step_days(), unix_time)

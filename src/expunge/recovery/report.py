@@ -38,6 +38,7 @@ def plan_report(
         undeleted_ensembles=[item.name for item in catalog.ensembles if not newest.find_ensemble(item.id)],
         has_unread_archive=evidence.has_unread_archive,
         erasures_unknown_since=_find_start_of_unknown_erasures(evidence, history) if has_lost_ledger else None,
+        changes_unknown_since=_find_start_of_unknown_changes(evidence, history) if lost_since is None else None,
     )
     has_all_records = shards.is_metadata_current and not shards.missing_keys and lost_since is None
     has_all_records &= not evidence.consent.discards_newer_records
@@ -61,6 +62,14 @@ def _find_start_of_unknown_erasures(evidence: Evidence, history: History) -> dat
     if evidence.archives and not evidence.has_unread_archive and (backup is None or backup.ledger.has_archive):
         return None
     return datetime.fromtimestamp(backup.started_at if backup else 0, UTC)
+
+
+def _find_start_of_unknown_changes(evidence: Evidence, history: History) -> datetime | None:
+    """An ingest is acknowledged without the archive in its outage, so no archive proves that a rollback lost none."""
+    if not history.is_rollback_archived:
+        return None
+    saved_at = evidence.metadata.header.saved_at if evidence.metadata.list_root_keys() else 0
+    return datetime.fromtimestamp(max(saved_at, evidence.backup.started_at if evidence.backup else 0), UTC)
 
 
 def _may_have_lost_all_replicas(evidence: Evidence) -> bool:
@@ -118,6 +127,9 @@ def _add_previous_findings(
         report,
         lost_sequence=previous.lost_sequence or report.lost_sequence,
         changes_lost_since=min(filter(None, [lost_since, report.changes_lost_since]), default=None),
+        changes_unknown_since=min(
+            filter(None, [previous.changes_unknown_since, report.changes_unknown_since]), default=None
+        ),
         erasures_unknown_since=min(filter(None, unknown_times), default=None),
         missing_keys=sorted({*report.missing_keys, *(set(previous.missing_keys) - evidence.inventory.readable_keys)}),
         previous_ensemble=None if previous_name == report.ensemble else previous_name,

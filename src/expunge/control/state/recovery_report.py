@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from expunge.api import RecoveryAcceptance, RecoveryReport
 from expunge.control.state.write_batch import WriteBatch, load_values
+from expunge.errors import StateChangedError
 
 RECOVERY_KEY = "recovery"
 _MAX_LISTED_NAMES = 5
@@ -31,8 +32,10 @@ class RecoveryTracker:
     def get_unseen_report(self) -> RecoveryReport | None:
         return self._record.report if self._record and self._record.state == "new" else None
 
-    def accept_report(self) -> RecoveryAcceptance:
+    def accept_report(self, seen_version: int | None) -> RecoveryAcceptance:
         """A repeat commits too, so that a deposed leader cannot answer it."""
+        if self._record and seen_version is not None and seen_version < self._record.report.version:
+            raise StateChangedError("the cluster has recovered since this request was sent: read the new report first")
         self._record = self._record and replace(self._record, state="accepted")
         self._write_batch.save(RECOVERY_KEY, self._record)
         return RecoveryAcceptance(self._record.report if self._record else None)
@@ -61,6 +64,12 @@ def describe_findings(report: RecoveryReport) -> Iterator[str]:
         yield (
             f"Any records, corrections and changes of ensembles {_describe_period(report.changes_lost_since)} are lost,"
             f" and ensemble {report.ensemble} is served. Repeat them, or restore a later backup."
+        )
+    if report.changes_unknown_since is not None and report.changes_lost_since is None:
+        yield (
+            "The disks were rolled back. If the ledger archive was unreachable when the cluster stopped, records,"
+            f" corrections and changes of ensembles {_describe_period(report.changes_unknown_since)} may be lost."
+            " Repeat those of that outage."
         )
     if report.missing_keys:
         yield (

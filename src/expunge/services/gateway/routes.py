@@ -6,9 +6,11 @@ import logging
 import math
 import re
 import time
+from datetime import date
 from functools import partial
-from typing import Annotated, Any
+from typing import Annotated, Any, TypeVar
 
+import msgspec
 from msgspec import Meta, Struct
 from msgspec.structs import asdict
 from starlette.requests import Request
@@ -20,7 +22,7 @@ from expunge.catalog import get_ensemble_id, get_layouts, get_local_index
 from expunge.config import TrainingSpecification
 from expunge.data.records.extra_fields import merge_record_fields
 from expunge.data.records.json_records import RecordsBody
-from expunge.errors import NotFoundError, UnavailableError
+from expunge.errors import InvalidInputError, NotFoundError, UnavailableError
 from expunge.privacy.bodies import ArchiveCheck, ErasureIdList
 from expunge.services.gateway.archive_checks import check_archived_erasures
 from expunge.services.gateway.backups import BackupRoutes
@@ -85,11 +87,25 @@ class ItemQuery(Struct):
     per_item: bool = False
 
 
+Value = TypeVar("Value")
+
+
 class NodeQuery(Struct):
     # The removal is refused if the node has another disk than this `disk_id` of its status.
     disk_id: str | None = None
     # Removes only the current disk, and is refused if the cluster needs the node.
     drain: bool = False
+
+
+def _decode_header(request: Request, name: str, value_type: type[Value]) -> Value | None:
+    if name not in request.headers:
+        return None
+    try:
+        value = msgspec.convert(request.headers[name], value_type, strict=False)
+        msgspec.msgpack.encode(value)  # An integer must fit the request to the leader.
+    except (msgspec.ValidationError, OverflowError) as error:
+        raise InvalidInputError(f"invalid header {name}: {error}") from None
+    return value
 
 
 _ERASURE_CONTRACT = Contract(
@@ -180,10 +196,21 @@ class CoreRoutes:
                 "/v1/retention/confirmation",
                 "admin",
                 self.confirm_retention,
-                Contract(api.RetentionStatus, [api.RetentionConfirmation]),
+                Contract(
+                    api.RetentionStatus,
+                    [api.RetentionConfirmation],
+                    headers={api.SEEN_CUTOFF_HEADER: "Refuses to confirm a cutoff after this date."},
+                ),
             ),
             Endpoint(
-                "POST", "/v1/recovery/acceptance", "admin", self.accept_recovery, Contract(api.RecoveryAcceptance)
+                "POST",
+                "/v1/recovery/acceptance",
+                "admin",
+                self.accept_recovery,
+                Contract(
+                    api.RecoveryAcceptance,
+                    headers={api.SEEN_VERSION_HEADER: "Refuses to accept a recovery after this version."},
+                ),
             ),
             Endpoint("POST", "/v1/upgrade/finalization", "admin", self.finalize_upgrade, Contract(api.ClusterVersion)),
             *EnsembleRoutes(self._context).list_endpoints(),
@@ -326,12 +353,16 @@ class CoreRoutes:
     async def confirm_retention(self, request: Request) -> Response:
         """Let the configured `max_age_days` take effect at the leader's current date."""
         body = decode_body(await read_body(request, MAX_BODY_BYTES), api.RetentionConfirmation)
-        status = await self._context.submit_change(request, protocol.ConfirmRetention(body.max_age_days))
+        confirmation = protocol.ConfirmRetention(
+            body.max_age_days, _decode_header(request, api.SEEN_CUTOFF_HEADER, date)
+        )
+        status = await self._context.submit_change(request, confirmation)
         return Response(status, media_type="application/json")
 
     async def accept_recovery(self, request: Request) -> Response:
         """Return the report of the last recovery, and clear its health problem."""
-        acceptance = await self._context.submit_change(request, protocol.AcceptRecovery())
+        seen_version = _decode_header(request, api.SEEN_VERSION_HEADER, int)
+        acceptance = await self._context.submit_change(request, protocol.AcceptRecovery(seen_version))
         return Response(acceptance, media_type="application/json")
 
     async def finalize_upgrade(self, request: Request) -> Response:
