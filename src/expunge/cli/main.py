@@ -11,7 +11,7 @@ from functools import partial
 from cyclopts import App, CycloptsError, Parameter, UnknownCommandError
 
 from expunge.cli.id_arguments import check_id_arguments
-from expunge.cli.integers import check_integer_arguments
+from expunge.cli.integers import check_integer_arguments, check_null_arguments
 from expunge.cli.output import print_error
 from expunge.cluster.kernel_cache import select_kernel_cache
 from expunge.cluster.launcher import THREAD_COUNT_VARIABLES
@@ -67,7 +67,7 @@ def create_app(arguments: Sequence[str]) -> App:
         help="Train and serve classifiers that forget a user's records exactly, without stopping predictions.",
         version=get_release,
         default_parameter=Parameter(negative=()),
-        config=[check_integer_arguments, partial(check_id_arguments, arguments)],
+        config=[check_null_arguments, check_integer_arguments, partial(check_id_arguments, arguments)],
         print_error=False,
         exit_on_error=False,
         suppress_keyboard_interrupt=False,

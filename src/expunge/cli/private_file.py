@@ -8,6 +8,7 @@ from pathlib import Path
 from secrets import token_hex
 
 from expunge.errors import InvalidInputError
+from expunge.storage.disk.durability import sync_path
 
 
 @contextmanager
@@ -39,7 +40,7 @@ def _open_unnamed_file(directory: Path) -> int | None:
 
 @contextmanager
 def create_private_file(path: Path) -> Iterator[Path]:
-    """Yield a temporary file of mode 0600. It replaces `path` if the block succeeds, and is removed otherwise.
+    """Yield a temporary file of mode 0600. It durably replaces `path` if the block succeeds, and is removed otherwise.
 
     No erasure reaches a file that SIGKILL leaves. The file therefore has no name until it is complete or, if the file
     system cannot do that, a visible one. This function sets signal handlers, so it must run on the main thread.
@@ -59,7 +60,9 @@ def create_private_file(path: Path) -> Iterator[Path]:
                 yield descriptor_path
                 # `src_dir_fd` makes Python call linkat, which follows the symbolic link. The absolute path ignores it.
                 os.link(descriptor_path, temporary_path, src_dir_fd=descriptor)
+            sync_path(temporary_path)
             temporary_path.replace(path)
+            sync_path(path.parent)
     finally:
         temporary_path.unlink(missing_ok=True)
         if descriptor is not None:

@@ -1,6 +1,7 @@
 """Saves one receipt, or a directory with a receipt for each user of a list."""
 
 from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
 
@@ -17,10 +18,12 @@ from expunge.errors import InvalidInputError
 from expunge.formats import ERASURE_STATES
 from expunge.privacy.bodies import MAX_RECEIPT_USERS, SignedReceipt
 from expunge.privacy.receipt_page import render_page
+from expunge.storage.disk.durability import sync_path
 
 INDEX_FILE_NAME = "index.csv"
 # Requests rotate over the gateways, so these sign in parallel.
 REQUEST_THREAD_COUNT = 3
+SYNC_THREAD_COUNT = 16
 
 
 class IndexRow(NamedTuple):
@@ -65,6 +68,10 @@ def write_receipts(client: Client, chunks: Sequence[UserChunk], directory: Path,
             for user_id, signed in reply:
                 # Files are numbered, because an id may hold a slash, or differ from another only in case.
                 rows.append(_write_receipt(user_id, signed, directory / f"{len(rows) + 1:06d}.{extension}"))
+        # The index marks a complete directory, also after a power loss. Concurrent calls share journal commits.
+        paths = [directory / row.receipt for row in rows if row.receipt]
+        with ThreadPoolExecutor(SYNC_THREAD_COUNT) as executor:
+            list(executor.map(sync_path, [*paths, directory]))
     with create_private_file(directory / INDEX_FILE_NAME) as path:
         write_csv(path, IndexRow._fields, rows)
     return rows

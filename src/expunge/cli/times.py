@@ -16,7 +16,10 @@ def parse_time(text: str | None, flag: str, is_end: bool) -> datetime | None:
         elif re.fullmatch(r"\d{4}-?\d\d-?\d\d", text):
             time = datetime.fromisoformat(text) + timedelta(days=is_end)
         else:
-            time = datetime.fromisoformat(text)
+            # That module loads Arrow, which most erasures do not need.
+            from expunge.data.records.dates import parse_iso_timestamp
+
+            time = parse_iso_timestamp(text.upper())
         return time.replace(tzinfo=time.tzinfo or UTC).astimezone(UTC)
     except (ValueError, OverflowError):
         raise InvalidInputError(f"{flag} must be like 2026-03, 2026-03-31 or 2026-03-31T18:00+02:00: {text}") from None

@@ -1,0 +1,29 @@
+# After a power loss, `receipt --file` leaves an index and empty receipts
+
+The index, which marks a complete directory, reached the disk before the receipts.
+
+Status: fixed.
+
+## Found by
+
+The independent, model-run test of clients and connectors.
+
+## How it showed
+
+In 5 of 6 power losses after exit status 0, every receipt had 0 bytes.
+
+## Cause
+
+No command flushed its output files.
+
+## Fix
+
+The receipts and their directory are flushed before the index is written. Every other output file is flushed before its rename, and its directory after it.
+
+## Cost
+
+One fsync for each receipt, 16 at a time, and two for any other output.
+
+## Tests
+
+- `tests/cli/test_receipt_index.py::test_receipts_are_durable_before_the_index_has_its_name`
