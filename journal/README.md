@@ -256,6 +256,22 @@ No program can decide these cases. Each entry has the argument.
 
 ## Fixed bugs
 
+- [`score` reads a TSV file of one column as CSV](bugs/score-reads-one-column-tsv-as-csv.md)
+- [`report --until DAY+02:00` reads the offset as a time](bugs/report-reads-offset-as-time.md)
+- [After a power loss, `receipt --file` leaves an index and empty receipts](bugs/receipts-empty-after-power-loss.md)
+- [A correction with a placeholder id, or dated January 1970, removes records](bugs/ingest-placeholder-record-id-supersedes.md)
+- [A column of ids that were rounded to doubles is stored](bugs/import-stores-column-rounded-to-doubles.md)
+- [Valid rows are skipped as a header or a title](bugs/import-skips-records-as-titles.md)
+- [Valid files are refused with a wrong cause](bugs/import-refuses-valid-files.md)
+- [`import` ignores Parquet's page checksums](bugs/import-ignores-parquet-checksums.md)
+- [`--encoding` garbles the ids of a UTF-8 file](bugs/import-encoding-garbles-utf8.md)
+- [An empty column flag stores row numbers as ids](bugs/import-empty-column-flag.md)
+- [A partition of a named label is dropped](bugs/import-drops-partition-of-named-label.md)
+- [`--trim-ids` turns an id that ends in an emoji into another id](bugs/erase-trim-removes-variation-selector.md)
+- [Stray quotes hide a request whose id is shorter than the others](bugs/erase-stray-quotes-hide-shorter-id.md)
+- [`erase --file` takes one of two id columns without asking](bugs/erase-picks-one-of-two-id-columns.md)
+- [`erase --file` erases every user of a record file with named labels](bugs/erase-accepts-record-file-with-named-labels.md)
+- [`--count null` switches the count check off](bugs/cli-null-disables-flags.md)
 - [Empty disks beside an unmounted archive learn a purged user again](bugs/unmounted-archive-founds-new-cluster.md)
 - [A rollback that has lost records reports none, and a late request clears a report](bugs/rollback-reports-no-loss.md)
 - [A replaced cluster keeps serving purged users](bugs/replaced-cluster-keeps-serving.md)

@@ -23,7 +23,7 @@ def write_tables(tables: Iterable[pa.Table], path: Path, file_format: FileFormat
             first_group = next(groups)
             label_names = [name for name in first_group.column_names if name.startswith("label")]
             with pq.ParquetWriter(
-                output, first_group.schema, use_dictionary=label_names, write_statistics=False
+                output, first_group.schema, use_dictionary=label_names, write_statistics=False, write_page_checksum=True
             ) as writer:
                 for table in itertools.chain([first_group], groups):
                     writer.write_table(table)

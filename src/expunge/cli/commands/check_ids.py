@@ -21,7 +21,7 @@ from expunge.data.records.id_columns import find_rounded_ids, match_phone_number
 from expunge.data.records.ids import find_id_error
 
 DOWNLOAD_THREAD_COUNT = 3
-ROUNDING_REASON = "has only zeros after digit 15, like every long id of its shard, as a spreadsheet rounds it"
+ROUNDING_REASON = "has only zeros after digit 15 or is spelled like a double, as every long id of its shard is"
 RESPELLING_REASON = "is an e-mail address or a UUID that is not in lower case, or is not in NFC"
 MISMATCH_REASON = "does not match user_id_pattern"
 LOST_SIGN_REASON = "is also stored with a leading +, which a spreadsheet drops"

@@ -73,7 +73,7 @@ def write_user_records(table: pa.Table, path: Path, suffix: str) -> None:
     undated_corrections = [row for row in rows if row["revision"] and row["created_at"] is None]
     if suffix not in USER_TEXT_SUFFIXES:
         metadata = KEEP_UNDATED_METADATA if undated_corrections else DATED_EXPORT_METADATA
-        pq.write_table(table.replace_schema_metadata(metadata), path)
+        pq.write_table(table.replace_schema_metadata(metadata), path, write_page_checksum=True)
         return
     # A person edits a CSV file, and may turn any record with an id into a correction.
     correctable_rows = [row for row in rows if row["record_id"] and row["created_at"] is None]
@@ -111,7 +111,12 @@ def write_shards(
     # One thread encodes the file, so compression nearly doubles the export time
     # (journal/decisions/backup-and-restore.md).
     writer = pq.ParquetWriter(
-        path, schema, use_dictionary=["label", "labels"], compression="none", write_statistics=False
+        path,
+        schema,
+        use_dictionary=["label", "labels"],
+        compression="none",
+        write_statistics=False,
+        write_page_checksum=True,
     )
     with writer, create_progress() as progress:
         for shard_file in progress.track(shard_files, shard_count, description="Exporting"):

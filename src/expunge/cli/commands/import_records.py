@@ -57,6 +57,8 @@ class ImportResult(Struct):
     label_counts: dict[str, tuple[int, int]] = {}
     # The rows with the field `label`.
     single_label_count: int = 0
+    # The lines with content above the headers of delimited files.
+    title_line_count: int = 0
 
 
 def run_import_records(
@@ -152,7 +154,9 @@ def validate_files(
     """Count the rows of `source` into `result`. Without `rejects`, the first invalid row is an error."""
     task = progress.add_task("Validating", total=None)
     for path in source.paths:
+        title_line_count = 0
         for block in source.read_blocks(path):
+            title_line_count = max(title_line_count, block.title_line_count)
             if rejects:
                 rejects.write_rows(path, block.rejected_rows)
             elif block.rejected_rows:
@@ -171,6 +175,7 @@ def validate_files(
             result.undated += block.records["created_at"].null_count
             result.rejected += len(block.rejected_rows)
             progress.update(task, description=f"Validated {result.record_count:,} records")
+        result.title_line_count += title_line_count
     source.input_checks.check_files()
     progress.update(task, total=1, completed=1)
 
@@ -250,6 +255,8 @@ def describe_result(result: ImportResult, rejects_file: Path | None, fields: Ens
             f"{', '.join(map(repr, result.skipped_files[:MAX_PRINTED_FILES]))}. "
             "--json lists all of them. If one holds records, rename it."
         )
+    if result.title_line_count:
+        lines.append(f"Skipped {result.title_line_count:,} lines above a header as titles.")
     if result.conflict_count:
         lines.append(
             f"Note: {result.conflict_count:,} record ids now have several records of the same revision, which all "

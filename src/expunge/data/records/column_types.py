@@ -46,7 +46,7 @@ class UuidOrderCheck:
 
 
 def decode_column(column: pa.Array, uuid_check: UuidOrderCheck | None = None) -> pa.Array:
-    """Return a dictionary's values, and a decimal, UUID or binary column as strings. Any other `column` is unchanged.
+    """Return a dictionary's values, and a decimal, UUID, JSON or binary column as strings. Any other is unchanged.
 
     Raise pa.ArrowInvalid for a decimal with a fraction, and for bytes that are not UTF-8. A column of ids has a
     `uuid_check`: its values of 16 bytes that are not text are UUIDs, or raise UuidLayoutError.
@@ -55,6 +55,8 @@ def decode_column(column: pa.Array, uuid_check: UuidOrderCheck | None = None) ->
     # A stream can declare any scale, and Arrow's table of powers of ten ends at the maximum precision.
     if pa.types.is_decimal(column.type) and 0 <= column.type.scale <= column.type.precision:
         return column.cast(pa.decimal256(_MAX_DECIMAL_DIGITS, 0)).cast(pa.large_string())
+    if isinstance(column.type, pa.JsonType):
+        return column.storage
     if column.type == pa.uuid():
         return _format_uuids(column.storage)
     if column.type not in (*BINARY_TYPES, UUID_BYTES_TYPE):

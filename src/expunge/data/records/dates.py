@@ -20,12 +20,14 @@ KEEP_UNDATED_METADATA = {b"keep_undated": b"true"}
 # Each Parquet export has one of the two. This is for one without an undated correction.
 DATED_EXPORT_METADATA = {b"keep_undated": b"false"}
 CORRECTION_DATE_REASON = (
-    "must be a date from 1970-01-02 on, because the revision is above 0 and the correction would otherwise never"
-    f" expire; give the date of the corrected record, or the word {UNDATED} if it has none"
+    "must be a date from 1970-02-01 on, because the revision is above 0 and the correction would otherwise never"
+    f" expire, or at once; give the date of the corrected record, or the word {UNDATED} if it has none"
 )
 UNSET_DATE_REASON = "is before 1970-01-02, as an unset date is, so the age of the record is unknown; leave it out"
 # Tools write an unset date as 0001-01-01, 1753-01-01, 1899-12-30, or Unix time 0 in any time zone.
 FIRST_REAL_DAY = 1
+# Unix seconds that are read as milliseconds lie in January 1970. Such a correction would expire with its original.
+FIRST_CORRECTION_DAY = 31
 MICROSECONDS_PER_DAY = 86_400_000_000
 # How databases, data frames and their clients write a missing date, label or revision, in lower case.
 NULL_SPELLINGS = ("", "null", "(null)", "[null]", "<null>", "none", "nan", "nat", "na", "<na>", "n/a", "#n/a", "\\n")

@@ -12,7 +12,7 @@ from expunge.api import MAX_ID_BYTES
 from expunge.config import IdType
 from expunge.data.kernels.columns import get_packed_values
 from expunge.data.records.ids import DAMAGE_PATTERNS, NULL_MARKERS, PHONE_DIGITS_PATTERN, VERBATIM_ADVICE, normalize_id
-from expunge.data.records.rounded_ids import SPREADSHEET_DIGIT_COUNT
+from expunge.data.records.rounded_ids import MIN_UNSAFE_INTEGER, SPREADSHEET_DIGIT_COUNT, is_double_column
 from expunge.errors import InvalidInputError
 
 _UUID_PATTERN = "[0-9a-f]{8}-[0-9a-f]{4}-[0-9a-f]{4}-[0-9a-f]{4}-[0-9a-f]{12}"
@@ -43,12 +43,19 @@ NULL_WORD_REASON = (
 )
 # R and pandas write these. They are too common as ids for `find_null_words`.
 _ALL_NULL_WORDS = (*_NULL_WORDS, "NA", "na", "n/a", "NaT")
+# The defaults of numbers and UUIDs, punctuation, and the words that people write for a missing id.
+_PLACEHOLDER_PATTERN = (
+    r"[0[:punct:]]+|-1|(?i:[[:punct:]]?(?:null|none|nan|nat|nil|n/?a|undefined|unknown|missing|empty|blank|default|unset"
+    r"|not set|tbd)[[:punct:]]?)"
+)
 NULL_WORD_REVISION_REASON = (
-    "the id is a word for a missing value, so its revision would supersede the user's other records without an id;"
-    f" correct it, or {VERBATIM_ADVICE}"
+    "the id is a word for a missing value or a placeholder, so its revision would supersede the user's other records"
+    f" without an id; correct it, or {VERBATIM_ADVICE}"
 )
 # Two ids of 19 digits. This applies to every request, so a chance match must be far rarer than for a whole file.
 _MIN_ROUNDED_ZERO_COUNT = 8
+# More distinct ids than any check of a rounded column needs.
+MAX_SAMPLE_SIZE = 100
 
 
 def find_zero_padded_ids(ids: pa.Array) -> np.ndarray | None:
@@ -69,9 +76,43 @@ def _count_significant_digits(numbers: pa.Array) -> int:
     return pc.max(pc.binary_length(pc.ascii_rtrim(numbers, "0"))).as_py() or 0
 
 
+def _match_long_integers(ids: pa.Array) -> tuple[np.ndarray, np.ndarray]:
+    """Return whether each of the string `ids` is an integer of over 15 digits, and whether it is odd and above 2^53."""
+    data, offsets = get_packed_values(ids)
+    lengths = np.diff(offsets)
+    if not (is_long := lengths > SPREADSHEET_DIGIT_COUNT).any():
+        return is_long, is_long
+    first_bytes = data.take(offsets[:-1], mode="clip")
+    digits = pc.ascii_ltrim(ids, "-") if (is_negative := first_bytes == ord("-")).any() else ids
+    is_integer = is_long & np.asarray(pc.ascii_is_decimal(digits).fill_null(False))
+    is_unsafe = (lengths - is_negative > len(str(MIN_UNSAFE_INTEGER))) & (first_bytes != ord("0"))
+    return is_integer, is_integer & is_unsafe & (data.take(offsets[1:] - 1, mode="clip") % 2 == 1)
+
+
+def find_double_candidates(ids: pa.Array) -> np.ndarray | None:
+    """Return the indexes of the long integers in the string `ids`, or None if one is odd, as no large double is."""
+    # The first ids settle nearly every exact column.
+    for selection in (ids[:MAX_SAMPLE_SIZE], ids):
+        is_integer, is_odd = _match_long_integers(selection)
+        if is_odd.any():
+            return None
+    return np.flatnonzero(is_integer)
+
+
 def find_rounded_ids(ids: pa.Array) -> list[int]:
-    """Return the indexes of the long numbers in the string `ids`, if a spreadsheet has rounded them beyond doubt."""
-    if len(ids) < 2 or (row_indexes := find_zero_padded_ids(ids)) is None or len(row_indexes) < 2:
+    """Return the indexes of the long numbers in the string `ids`, if a tool has rounded them beyond doubt."""
+    return (_find_spreadsheet_ids(ids) or _find_double_ids(ids)) if len(ids) > 1 else []
+
+
+def _find_double_ids(ids: pa.Array) -> list[int]:
+    if (row_indexes := find_double_candidates(ids)) is None or len(row_indexes) < 2:
+        return []
+    is_rounded = is_double_column(ids.take(row_indexes).unique()[:MAX_SAMPLE_SIZE].to_pylist())
+    return row_indexes.tolist() if is_rounded else []
+
+
+def _find_spreadsheet_ids(ids: pa.Array) -> list[int]:
+    if (row_indexes := find_zero_padded_ids(ids)) is None or len(row_indexes) < 2:
         return []
     numbers = ids.take(row_indexes).unique()
     zero_count = pc.sum(pc.binary_length(numbers)).as_py() - SPREADSHEET_DIGIT_COUNT * len(numbers)
@@ -83,15 +124,17 @@ def find_rounded_ids(ids: pa.Array) -> list[int]:
 
 def find_rounded_parts(ids: pa.Array, bounds: Sequence[int]) -> Iterator[list[int]]:
     """Yield each non-empty `find_rounded_ids` of the parts of `ids` between consecutive `bounds`."""
-    is_number = pc.and_(pc.greater(pc.binary_length(ids), SPREADSHEET_DIGIT_COUNT), pc.ascii_is_decimal(ids))
-    if not is_number.true_count:
+    is_long = pc.greater(pc.binary_length(ids), SPREADSHEET_DIGIT_COUNT)
+    if not is_long.true_count:
         return
-    has_late_digit = pc.greater(pc.binary_length(pc.ascii_rtrim(ids, "0")), SPREADSHEET_DIGIT_COUNT)
-    number_counts, exact_counts = (
-        np.diff(np.flatnonzero(mask.fill_null(False)).searchsorted(bounds))
-        for mask in (is_number, pc.and_(is_number, has_late_digit))
+    is_number = np.asarray(pc.and_(is_long, pc.ascii_is_decimal(ids)).fill_null(False))
+    has_late_digit = pc.greater(pc.binary_length(pc.ascii_rtrim(ids, "0")), SPREADSHEET_DIGIT_COUNT).fill_null(False)
+    number_counts, exact_counts, integer_counts, odd_counts = (
+        np.diff(np.flatnonzero(mask).searchsorted(bounds))
+        for mask in (is_number, is_number & np.asarray(has_late_digit), *_match_long_integers(ids))
     )
-    for index in np.flatnonzero((number_counts > 1) & (exact_counts == 0)).tolist():
+    may_be_rounded = ((number_counts > 1) & (exact_counts == 0)) | ((integer_counts > 2) & (odd_counts == 0))
+    for index in np.flatnonzero(may_be_rounded).tolist():
         if row_indexes := find_rounded_ids(ids[bounds[index] : bounds[index + 1]]):
             yield row_indexes
 
@@ -104,6 +147,11 @@ def match_phone_numbers(ids: pa.Array | pa.ChunkedArray, sign: str) -> pa.Array 
 def match_null_words(ids: pa.ChunkedArray) -> np.ndarray:
     """Return whether each of `ids` is a word that some tool writes for a missing value."""
     return _match_words(ids, _ALL_NULL_WORDS)
+
+
+def match_placeholders(ids: pa.ChunkedArray) -> np.ndarray:
+    """Return whether each of `ids` is a usual placeholder for a missing id."""
+    return np.asarray(_match_patterns(ids, [_PLACEHOLDER_PATTERN]).fill_null(False))
 
 
 def find_null_words(ids: pa.ChunkedArray) -> list[int]:

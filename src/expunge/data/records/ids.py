@@ -160,4 +160,9 @@ def find_id_error(text: str) -> str | None:
 
 def trim_id(text: str) -> str:
     """Remove spaces and invisible characters from both ends of `text`, unless it is intact."""
-    return _PADDING.sub("", text) if find_id_error(text) else text
+    if not find_id_error(text):
+        return text
+    trimmed_text = _PADDING.sub("", text)
+    # A variation selector after an emoji is part of the id.
+    controls = _SHAPING_CONTROLS.match(text, text.index(trimmed_text) + len(trimmed_text))
+    return trimmed_text + (controls[0] if controls else "")

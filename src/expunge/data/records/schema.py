@@ -18,9 +18,10 @@ from expunge.data.kernels.columns import get_contiguous_array, get_microseconds,
 from expunge.data.records.column_types import UuidLayoutError, UuidOrderCheck, decode_column
 from expunge.data.records.dates import (
     CORRECTION_DATE_REASON,
+    FIRST_CORRECTION_DAY,
     describe_null_marker,
+    match_dates_before,
     match_undated_word,
-    match_unset_dates,
     parse_iso_timestamp,
 )
 from expunge.data.records.extra_fields import (
@@ -36,6 +37,7 @@ from expunge.data.records.id_columns import (
     NULL_WORD_REVISION_REASON,
     find_rounded_ids,
     match_null_words,
+    match_placeholders,
     normalize_id_column,
 )
 from expunge.data.records.named_labels import encode_labels, format_label_maps, join_label_columns, parse_labels
@@ -273,7 +275,7 @@ class _Converter:
     def _check_correction_dates(self, is_correction: np.ndarray, dates: pa.ChunkedArray) -> None:
         field = DATE_SPELLING_COLUMN if DATE_SPELLING_COLUMN in self._table.schema.names else "created_at"
         is_undated = match_undated_word(self._read_column(field, TIMESTAMP_TYPE, is_required=False))
-        lacks_date = ~(get_validity(dates) | is_undated) | match_unset_dates(dates)
+        lacks_date = ~(get_validity(dates) | is_undated) | match_dates_before(dates, FIRST_CORRECTION_DAY)
         self._reject_rows(is_correction & lacks_date, "created_at", CORRECTION_DATE_REASON)
 
     def _reject_rows(self, is_invalid: pa.Array | np.ndarray, field: str, reason: str) -> None:
@@ -444,8 +446,11 @@ class _Converter:
         self._reject_rows(~is_valid, "revision", f"must be an integer from 0 to {MAX_REVISION}")
         revisions = np.where(is_valid, values, 0).astype(np.int64)
         self._reject_rows((revisions > 0) & ~get_validity(record_ids), "revision", "needs a record_id if it is above 0")
-        if not self._checks.verbatim_ids:
-            self._reject_rows((revisions > 0) & match_null_words(record_ids), "record_id", NULL_WORD_REVISION_REASON)
+        if not self._checks.verbatim_ids and revisions.any():
+            # An earlier release may have stored such a correction. One user's export may have been edited.
+            is_new = self._checks.is_ingest and not (self._checks.is_export and self._checks.keeps_undated)
+            is_missing = match_placeholders(record_ids) if is_new else match_null_words(record_ids)
+            self._reject_rows((revisions > 0) & is_missing, "record_id", NULL_WORD_REVISION_REASON)
         return revisions
 
     def _convert_timestamps(self) -> pa.Array:

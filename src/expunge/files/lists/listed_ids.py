@@ -9,7 +9,12 @@ from itertools import compress, count
 from typing import TypeVar
 
 from expunge.data.records.ids import VERBATIM_ADVICE, find_id_error, normalize_id, trim_id
-from expunge.data.records.rounded_ids import ROUNDED_COLUMN_REASON, SPREADSHEET_DIGIT_COUNT, is_rounded_column
+from expunge.data.records.rounded_ids import (
+    ROUNDED_COLUMN_REASON,
+    SPREADSHEET_DIGIT_COUNT,
+    is_double_column,
+    is_rounded_column,
+)
 from expunge.errors import InvalidInputError
 
 _HEADING = re.compile(r"\W*(?:user[ _-]?)?ids?\W*", re.IGNORECASE)
@@ -56,7 +61,8 @@ def check_listed_ids(
             )
         if reason := _find_refusal(user_id, is_table):
             raise InvalidInputError(f"{position_unit} {position}{reason}")
-    if max(map(len, user_ids), default=0) > SPREADSHEET_DIGIT_COUNT and is_rounded_column(user_ids):
+    has_long_id = max(map(len, user_ids), default=0) > SPREADSHEET_DIGIT_COUNT
+    if has_long_id and (is_rounded_column(user_ids) or is_double_column(user_ids)):
         raise InvalidInputError(ROUNDED_COLUMN_REASON)
 
 

@@ -31,10 +31,11 @@ from expunge.files.lists.ambiguity import (
     list_fragments,
 )
 from expunge.files.lists.listed_ids import check_listed_ids, select_indexes
+from expunge.files.lists.record_columns import check_record_columns
 from expunge.files.lists.user_id_mapping import UserIdMapping
-from expunge.files.readers.columns import SIMILAR_NAMES, match_selector, normalize_name, resolve_numeric_selectors
+from expunge.files.readers.columns import match_name, match_selector, normalize_name, resolve_numeric_selectors
 from expunge.files.readers.formats import get_format_suffix
-from expunge.files.readers.text_files import ENCODING_ADVICE, open_text_file
+from expunge.files.readers.text_files import ENCODING_ADVICE, decode_file, open_text_file
 
 _DELIMITERS = ",;\t|"
 _TABLE_SUFFIXES = (".csv", ".tsv", ".tab")
@@ -94,19 +95,18 @@ def read_user_ids(path: Path, mapping: UserIdMapping) -> UserIdFile:
 def _read_text(path: Path, encoding: str) -> str:
     try:
         if str(path) == "-":
-            text = sys.stdin.buffer.read().decode(encoding)
+            stream = decode_file(io.BufferedReader(io.BytesIO(sys.stdin.buffer.read())), encoding)
         else:
-            with open_text_file(path, encoding) as stream:
-                # A pipe or a bzip2 stream cannot tell its size, which a plain `read` needs.
-                text = b"".join(iter(partial(stream.read, _READ_BYTES), b"")).decode()
+            stream = open_text_file(path, encoding)
+        with stream:
+            # A pipe or a bzip2 stream cannot tell its size, which a plain `read` needs.
+            text = b"".join(iter(partial(stream.read, _READ_BYTES), b"")).decode()
     except UnicodeError as error:
         if isinstance(error, UnicodeDecodeError) and error.object.startswith(b"PK"):
             raise InvalidInputError("this is a workbook or an archive; save the sheet as CSV UTF-8") from None
         if isinstance(error, UnicodeDecodeError) and error.object.startswith(b"\x1f\x8b"):
             raise InvalidInputError("this is gzip; decompress it, or give a file whose name ends in .gz") from None
         raise InvalidInputError(ENCODING_ADVICE) from None
-    except LookupError:
-        raise InvalidInputError(f"unknown --encoding: {encoding}") from None
     if "\0" in text:
         raise InvalidInputError("expected text, found a NUL character; save the ids as CSV UTF-8, or give --encoding")
     return text.removeprefix("\ufeff")
@@ -148,8 +148,10 @@ def _find_header(text: str, mapping: UserIdMapping) -> tuple[str, int, list[int]
         for row_index, row in rows[:1] if mapping.no_header else rows:
             if mapping.no_header:
                 indexes = match_selector([""] * len(row.cells), mapping.user_id_column or "1")
+            elif mapping.user_id_column:
+                indexes = match_selector(row.cells, mapping.user_id_column)
             else:
-                indexes = match_selector(row.cells, mapping.user_id_column or "user_id")
+                indexes = match_name(row.cells, "user_id")
             if indexes:
                 candidates.append((row.line_number, -len(row.cells), delimiter, row_index, indexes))
                 break
@@ -230,6 +232,8 @@ def _check_single_delimiter(text: str, delimiter: str, first_row: Row) -> None:
 def _read_requests(table: Table, mapping: UserIdMapping) -> UserIdFile:
     if not table.line_numbers:
         raise InvalidInputError("the file holds no user id")
+    other_indexes = [index for index in range(len(table.headings)) if index != table.id_index]
+    record_readings = check_record_columns([(table.headings[index], table.columns[index]) for index in other_indexes])
     _check_headings(table)
     user_ids, line_numbers = table.columns[table.id_index], table.line_numbers
     user_ids = list(map(trim_id, user_ids)) if mapping.trim_ids else user_ids
@@ -252,6 +256,7 @@ def _read_requests(table: Table, mapping: UserIdMapping) -> UserIdFile:
         _find_skipped_requests(table.skipped_rows, skipped_texts, id_form),
         _find_joined_lines(table, user_ids, id_form),
         _find_repeated_users(requests),
+        record_readings,
         list_ambiguities(requests, id_form),
     )
     heading = table.headings[table.id_index].strip() if table.headings else ""
@@ -284,18 +289,8 @@ def _find_skipped_requests(rows: Sequence[Row], texts: Mapping[str, int], id_for
 
 
 def _check_headings(table: Table) -> None:
-    """Refuse a table of records, whose erasure would remove nearly all users, and a table with a second header."""
+    """Refuse a table with a second header."""
     names = [normalize_name(heading) for heading in table.headings]
-    other_names = {name for index, name in enumerate(names) if index != table.id_index}
-    has_inputs = not other_names.isdisjoint({"text", "features", *SIMILAR_NAMES["text"], *SIMILAR_NAMES["features"]})
-    # A list of requests can have a comment and a category too.
-    has_labels = not (other_names - {"category"}).isdisjoint({"label", *SIMILAR_NAMES["label"]})
-    if "recordid" in other_names or (has_inputs and has_labels):
-        raise InvalidInputError(
-            "this looks like a file of records, not a list of users to erase: it has a record_id column, or columns of"
-            " texts and labels. To erase every user in it, permanently and with all of their records, save the user id"
-            " column as a file of its own"
-        )
     user_ids, line_numbers = table.columns[table.id_index], table.line_numbers
     # `cat` joins a header to a last line without a line break, which leaves the number of requests as it is.
     indexes = select_indexes(methodcaller("endswith", ("d", "D", '"')), user_ids)
@@ -326,12 +321,22 @@ def _find_joined_lines(table: Table, user_ids: Sequence[str], id_form: IdForm) -
     if not any("\n" in text or "\r" in text for text in map("".join, (table.headings, *table.columns))):
         return
     distinct_ids, separators = set(user_ids), re.compile(f"[\r\n{re.escape(table.delimiter or '')}]")
+    are_numbers = all(map(str.isdecimal, user_ids))
     rows = zip(zip(*table.columns, strict=True), table.line_numbers, strict=True)
     for cells, line_number in chain([(table.headings, table.line_numbers[0] - 1)], rows):
         for cell in filter(_LINE_BREAK.search, cells):
             fields = (field.strip(' "') for field in separators.split(cell))
-            if any(id_form.matches(field) and field not in distinct_ids for field in fields):
+            # Beside ticket numbers, numeric ids may have any length.
+            row_ids = filter(str.isdecimal, _list_line_ids(cells, table) if are_numbers else ())
+            if not distinct_ids.issuperset([field for field in fields if id_form.matches(field)] + list(row_ids)):
                 yield f"line {line_number} has a quoted field of several lines, of which one could be another request"
+
+
+def _list_line_ids(cells: Sequence[str], table: Table) -> list[str]:
+    """Return the ids of those lines of the row `cells` that are complete rows if quotes are ordinary text."""
+    delimiter = table.delimiter or ","
+    rows = (line.split(delimiter) for line in _LINE_BREAK.split(delimiter.join(cells)))
+    return [row[table.id_index].strip(' "') for row in rows if len(row) >= len(cells)]
 
 
 def _find_repeated_users(requests: Requests) -> Iterator[str]:

@@ -51,6 +51,8 @@ class ParsedBlock:
     header_position: int | None = None
     # The last row that has enough fields for a record of any table.
     last_position: int = 0
+    # The lines with content above the file's header.
+    title_line_count: int = 0
 
 
 # A file is split sequentially into these, and threads run them.
@@ -69,6 +71,7 @@ class RecordBlock(NamedTuple):
     # See `ParsedBlock`.
     header_position: int | None = None
     last_position: int = 0
+    title_line_count: int = 0
 
     def describe_rejection(self, row: RejectedRow) -> str:
         location = f"row {row.position}" if self.position_unit == "row" else f"row at line {row.position}"

@@ -52,7 +52,7 @@ class ColumnFinder:
         input_field, extra_fields = get_input_field(ensemble), list_declared_extra_fields(ensemble)
         if is_export:
             extra_fields = [field.name for field in list_extra_fields(has_text=not ensemble.feature_count)]
-        self._required_fields = ["user_id", input_field, *([] if extra_fields else ["label"])]
+        self.required_fields = ["user_id", input_field, *([] if extra_fields else ["label"])]
         self._fields = ["user_id", input_field, "label", "record_id", "created_at", "revision", *extra_fields]
         # Record field -> the columns that flags name for it.
         self._selectors = _parse_label_columns(mapping, ensemble)
@@ -63,19 +63,25 @@ class ColumnFinder:
         if mapping.weight_column and "weight" not in self._fields:
             raise InvalidInputError("--weight-column needs an ensemble with label_names")
         if reads_only_inputs:
-            self._required_fields, self._selectors = [input_field], {}
+            self.required_fields, self._selectors = [input_field], {}
             self._fields = [field for field in self._fields if field in (*ID_FIELDS, "text", "features")]
         for field in list(self._fields):
             selector = mapping.feature_columns if field == "features" else getattr(mapping, f"{field}_column", None)
-            if selector == "" and field in ("revision", "label", *extra_fields) and field not in self._required_fields:
+            is_ignored = selector == "" or (
+                selector is None and field not in self._selectors and self._is_ignored(field)
+            )
+            if is_ignored and field not in self.required_fields:
                 self._fields.remove(field)
             elif selector is not None:
                 self._selectors[field] = selector.split(",") if field == "features" else [selector]
+                # It would match an unnamed column, such as the row numbers that pandas writes.
+                if not all(map(normalize_name, self._selectors[field])):
+                    raise InvalidInputError(f"{_get_flag(field)} has an empty value; give a name, or a position from 1")
         # Record field -> the partition that holds it, unless the file has such a column.
         self.partitions = {
             field: partition_names[index]
             for field in self._fields
-            for index in _match_name(partition_names, ",".join(self._selectors.get(field, [field])))
+            for index in self._match_partitions(partition_names, field)
         }
 
     def find_columns(
@@ -124,7 +130,7 @@ class ColumnFinder:
         if get_marker_key(name) == ESCAPE_MARKER:
             return True
         is_pandas_index = not (name or self._mapping.no_header)
-        is_ignored = any(_match_name([name], item) for item in (self._mapping.ignore_columns or "").split(",") if item)
+        is_ignored = self._is_ignored(name)
         return not (self._mapping.keep_deleted_rows or is_pandas_index or is_ignored) and may_mark_deletions(name)
 
     def find_missing_fields(self, names: Sequence[str]) -> list[str]:
@@ -132,29 +138,41 @@ class ColumnFinder:
         absent_fields = [
             field for field in self._fields if field not in self.partitions and not all(self._match_field(names, field))
         ]
-        missing_fields = [
-            field for field in absent_fields if field in self._required_fields or field in self._selectors
-        ]
-        lacks_labels = "user_id" in self._required_fields and set(filter(is_label_field, self._fields)) <= set(
+        missing_fields = [field for field in absent_fields if field in self.required_fields or field in self._selectors]
+        lacks_labels = "user_id" in self.required_fields and set(filter(is_label_field, self._fields)) <= set(
             absent_fields
         )
         return missing_fields + ["labels"] * (lacks_labels and not any(map(is_label_field, missing_fields)))
+
+    def has_named_column(self, columns: Collection[str]) -> bool:
+        """Return whether a record field among `columns`, the result of `find_columns`, was matched by its heading."""
+        fields = (field for field in self._fields if field in columns)
+        return not all(selector.isdecimal() for field in fields for selector in self._selectors.get(field, [field]))
+
+    def _is_ignored(self, name: str) -> bool:
+        return any(match_name([name], item) for item in (self._mapping.ignore_columns or "").split(",") if item)
+
+    def _match_partitions(self, names: Sequence[str], field: str) -> list[int]:
+        """A partition has no position."""
+        if field in self._selectors:
+            return match_name(names, ",".join(self._selectors[field]))
+        return self._match_field(names, field)[0]
 
     def _match_numeric_selectors(self, names: Sequence[str]) -> dict[str, list[int]]:
         if not self._has_positions:
             return {}
         selectors = [selector for field in self._fields for selector in self._selectors.get(field, [field])]
-        named_indexes = {index for item in selectors if not item.isdecimal() for index in _match_name(names, item)}
+        named_indexes = {index for item in selectors if not item.isdecimal() for index in match_name(names, item)}
         return resolve_numeric_selectors(names, list(filter(str.isdecimal, selectors)), named_indexes)
 
     def _match_field(self, names: Sequence[str], field: str) -> list[list[int]]:
         if field in self._selectors:
             return [match_selector(names, selector, self._has_positions) for selector in self._selectors[field]]
         if not field.startswith(LABEL_PREFIX):
-            return [_match_name(names, field)]
+            return [match_name(names, field)]
         # A column with only the label's name counts too, unless that is a record field.
         name, indexes = field.removeprefix(LABEL_PREFIX), match_selector(names, field, has_positions=False)
-        if indexes or _match_name(self._fields, name):
+        if indexes or match_name(self._fields, name):
             return [indexes]
         return [match_selector(names, name, has_positions=False)]
 
@@ -172,7 +190,7 @@ def _parse_label_columns(mapping: RecordMapping, ensemble: EnsembleConfig) -> di
 
 
 def get_marker_key(name: str) -> str:
-    return ESCAPE_MARKER if _match_name([name], ESCAPE_COLUMN) else MARKER_PREFIX + name
+    return ESCAPE_MARKER if match_name([name], ESCAPE_COLUMN) else MARKER_PREFIX + name
 
 
 def list_ignored_columns(names: Sequence[str], columns: dict[str, list[int]]) -> list[str]:
@@ -199,7 +217,7 @@ def normalize_name(name: str) -> str:
     return re.sub(r"[\s_\-\ufeff]", "", name.casefold())
 
 
-def _match_name(names: Sequence[str], expected_name: str) -> list[int]:
+def match_name(names: Sequence[str], expected_name: str) -> list[int]:
     return [index for index, name in enumerate(names) if normalize_name(name) == normalize_name(expected_name)]
 
 
@@ -207,7 +225,7 @@ def match_selector(names: Sequence[str], selector: str, has_positions: bool = Tr
     """Match by exact name, then by name without case and separators, then by position."""
     if selector in names:
         return [index for index, name in enumerate(names) if name == selector]
-    indexes = _match_name(names, selector)
+    indexes = match_name(names, selector)
     if has_positions and not indexes and selector.isdecimal() and 1 <= int(selector) <= len(names):
         return [int(selector) - 1]
     return indexes

@@ -13,13 +13,16 @@ from typing import TYPE_CHECKING, NamedTuple
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 import pyarrow.csv
 from numpy.typing import NDArray
 
 from expunge.api import MAX_TEXT_BYTES
+from expunge.data.records.spreadsheet_cells import APOSTROPHE_ESCAPE
 from expunge.errors import InvalidInputError
 from expunge.files.readers.blocks import BLOCK_BYTES, MARKER_PREFIX, BlockParser, ParsedBlock, RejectedRow
 from expunge.files.readers.columns import (
+    ESCAPE_MARKER,
     ColumnFinder,
     count_known_names,
     list_ignored_columns,
@@ -36,13 +39,15 @@ from expunge.files.readers.second_headers import (
 )
 from expunge.files.readers.text_dumps import DUMP_ADVICE, convert_escapes, match_escapes, match_needless_quotes
 from expunge.files.readers.text_files import ENCODING_ADVICE, MAX_ROW_BYTES, open_text_file
-from expunge.files.readers.values import LabelConverter, is_label_field
+from expunge.files.readers.titles import check_skipped_rows
+from expunge.files.readers.values import LabelConverter
 from expunge.files.record_mapping import RecordMapping
 
 if TYPE_CHECKING:
     from _csv import Reader
 
 _DELIMITERS = ",\t;|"
+_TSV_DELIMITERS = "\t,;|"
 _HEADER_SEARCH_BYTES = 1024**2
 _MAX_TITLE_LINES = 50
 _QUOTING_ADVICE = 'write a quote inside a quoted field as "", or give --no-quoting if quotes are ordinary text'
@@ -56,6 +61,8 @@ class _Header(NamedTuple):
     delimiter: str
     # The lines before the first record.
     line_count: int
+    # Of the header's first line.
+    line_index: int = 0
 
 
 @dataclass(frozen=True)
@@ -66,9 +73,12 @@ class _Layout:
     labels: LabelConverter
     # The file has a separator and an unquoted header as a text dump has, and no flag says whether it is one.
     may_be_dump: bool
+    title_line_count: int
 
 
-def split_delimited_file(path: Path, finder: ColumnFinder, mapping: RecordMapping) -> Iterator[BlockParser]:
+def split_delimited_file(
+    path: Path, finder: ColumnFinder, mapping: RecordMapping, is_tsv: bool
+) -> Iterator[BlockParser]:
     if mapping.no_quoting and (mapping.backslash_escapes or mapping.multiline_quotes):
         raise InvalidInputError("--no-quoting excludes --backslash-escapes and --multiline-quotes")
     if mapping.escapes == "dump":
@@ -78,15 +88,20 @@ def split_delimited_file(path: Path, finder: ColumnFinder, mapping: RecordMappin
     with open_text_file(path, mapping.encoding) as stream:
         data = stream.read(_HEADER_SEARCH_BYTES).removeprefix(codecs.BOM_UTF8)
         lines = data.splitlines(keepends=True)
-        header = _find_header(lines, finder, mapping)
+        header = _find_header(lines, finder, mapping, is_tsv)
         may_be_dump = (
             header.delimiter in _UNQUOTED_DELIMITERS
             and not (mapping.escapes or mapping.backslash_escapes)
             and not (header.line_count and b'"' in lines[header.line_count - 1])
         )
         columns = finder.find_columns(header.names, may_be_record=True)
-        layout = _Layout(header, columns, mapping, LabelConverter(mapping), may_be_dump)
-        _check_title(lines[: header.line_count], layout)
+        labels = LabelConverter(mapping)
+        title_rows = _parse_lines(lines[: header.line_count], header, mapping)[: header.line_index]
+        if header.line_count:
+            first_rows = _parse_lines(lines[header.line_count :][:_MAX_TITLE_LINES], header, mapping)
+            check_skipped_rows([*title_rows, header.names], first_rows, columns, finder, mapping)
+        title_line_count = sum(bool("".join(cells).strip()) for cells in title_rows)
+        layout = _Layout(header, columns, mapping, labels, may_be_dump, title_line_count)
         data = data[sum(map(len, lines[: header.line_count])) :]
         line_number = header.line_count + 1
         is_last_block = False
@@ -111,9 +126,11 @@ def split_delimited_file(path: Path, finder: ColumnFinder, mapping: RecordMappin
                 )
 
 
-def _find_header(lines: list[bytes], finder: ColumnFinder, mapping: RecordMapping) -> _Header:
+def _find_header(lines: list[bytes], finder: ColumnFinder, mapping: RecordMapping, is_tsv: bool) -> _Header:
     """Return the first row that has all columns under some delimiter, or else the row that is most like a header."""
-    delimiters = _DELIMITERS if mapping.delimiter is None else mapping.delimiter.replace(r"\t", "\t")
+    # Every delimiter fits a header of one column, which then has the first.
+    default_delimiters = _TSV_DELIMITERS if is_tsv else _DELIMITERS
+    delimiters = default_delimiters if mapping.delimiter is None else mapping.delimiter.replace(r"\t", "\t")
     if mapping.delimiter is not None and (len(delimiters.encode()) != 1 or delimiters in '"\r\n'):
         raise InvalidInputError("--delimiter must be one ASCII character other than a quote or a line break")
     candidates = []
@@ -130,7 +147,7 @@ def _find_header(lines: list[bytes], finder: ColumnFinder, mapping: RecordMappin
             if not "".join(names).strip():
                 break
             if not mapping.no_header:
-                line_candidates.append(_Header(names, delimiter, line_index + reader.line_num))
+                line_candidates.append(_Header(names, delimiter, line_index + reader.line_num, line_index))
             else:
                 line_candidates.append(_Header([""] * len(names), delimiter, 0))
         matches = [header for header in line_candidates if not finder.find_missing_fields(header.names)]
@@ -151,32 +168,13 @@ def _create_reader(lines: Iterable[bytes], delimiter: str, mapping: RecordMappin
     )
 
 
-def _check_title(lines: list[bytes], layout: _Layout) -> None:
-    """Refuse a record among `lines`, which end with the header and are skipped. A sorted file may have some."""
-    labels = layout.labels
-    label_indexes = {field: indexes[0] for field, indexes in layout.columns.items() if is_label_field(field)}
-    names, id_selector = layout.header.names, layout.mapping.user_id_column or ""
-    # Positions match any row. pandas numbers unnamed columns from 0.
-    is_known_header = count_known_names(names) or names == list(map(str, range(len(names))))
-    may_be_record = lines and id_selector.isdecimal() and not is_known_header
-    if may_be_record and any(labels.is_label_cell(field, names[index]) for field, index in label_indexes.items()):
-        raise InvalidInputError(
-            f"line {len(lines)} has a valid label, but would be skipped as the header; add --no-header if it is a"
-            " record, or else give --user-id-column by name"
-        )
-    for line_index in range(len(lines) - 1):
-        with suppress(csv.Error):
-            cells = next(_create_reader(lines[line_index:], layout.header.delimiter, layout.mapping))
-            # A spreadsheet pads a title with empty cells, which would pass for unknown labels.
-            is_title = "label" not in label_indexes and sum(map(bool, cells)) <= 1
-            if (
-                len(cells) == len(layout.header.names)
-                and not is_title
-                and all(labels.is_label_cell(field, cells[index]) for field, index in label_indexes.items())
-            ):
-                raise InvalidInputError(
-                    f"line {line_index + 1} is a record, but the header is at line {len(lines)}; put it first"
-                )
+def _parse_lines(lines: list[bytes], header: _Header, mapping: RecordMapping) -> list[list[str]]:
+    """Return the cells of the row that would start at each of `lines`. An unreadable one has none."""
+    rows: list[list[str]] = [[] for _ in lines]
+    for line_index in range(len(lines)):
+        with suppress(csv.Error, UnicodeDecodeError):
+            rows[line_index] = next(_create_reader(islice(lines, line_index, None), header.delimiter, mapping))
+    return rows
 
 
 def _parse_block(layout: _Layout, data: bytes, rows: NDArray[np.int64], first_line_number: int) -> ParsedBlock:
@@ -250,6 +248,7 @@ def _parse_block(layout: _Layout, data: bytes, rows: NDArray[np.int64], first_li
         malformed_rows,
         list_ignored_columns(layout.header.names, layout.columns),
         has_export_columns=has_export_columns(layout.header.names),
+        title_line_count=layout.title_line_count,
         header_position=min(header_positions, default=None),
         last_position=last_position,
     )
@@ -272,6 +271,8 @@ def _match_headers(columns: dict[str, list[pa.Array]], layout: _Layout) -> np.nd
     names = {normalize_name(name) for name in layout.header.names if any(map(str.isalpha, name))}
     is_numbered = match_column_numbers(cells, {field: layout.columns[field][0] for field in cells})
     is_header: np.ndarray = is_numbered | match_headers(cells, layout.labels, names | list_known_names())
+    for escapes in columns.get(ESCAPE_MARKER, []):  # No header has the value that an export writes in each row.
+        is_header &= np.asarray(pc.not_equal(escapes, APOSTROPHE_ESCAPE))
     return is_header
 
 

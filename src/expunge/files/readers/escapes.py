@@ -51,7 +51,7 @@ def remove_escapes(block: ParsedBlock, declared_escapes: pa.Array | None, escape
 
 def _may_be_export(block: ParsedBlock) -> bool:
     """A CSV export has these columns, and one user."""
-    if not block.has_export_columns:
+    if not (block.has_export_columns and "user_id" in block.columns):
         return False
     user_ids = block.columns["user_id"][0]
     return bool(user_ids[0] == user_ids[-1] and len(user_ids.unique()) == 1)

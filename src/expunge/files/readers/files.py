@@ -165,7 +165,7 @@ def split_file(path: Path, file_format: str, finder: ColumnFinder, mapping: Reco
     # Only this parser needs Numba, whose import would slow down every user of this package.
     from expunge.files.readers.delimited import split_delimited_file
 
-    return split_delimited_file(path, finder, mapping)
+    return split_delimited_file(path, finder, mapping, is_tsv=file_format == "tsv")
 
 
 def _add_partitions(block: ParsedBlock, finder: ColumnFinder, values: dict[str, str | None]) -> ParsedBlock:
@@ -249,7 +249,13 @@ def _validate_block(
     ]
     rejected_rows = sorted(block.malformed_rows + rejected_rows)
     return RecordBlock(
-        records, rejected_rows, block.position_unit, block.ignored_columns, block.header_position, block.last_position
+        records,
+        rejected_rows,
+        block.position_unit,
+        block.ignored_columns,
+        block.header_position,
+        block.last_position,
+        block.title_line_count,
     )
 
 

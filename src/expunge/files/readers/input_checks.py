@@ -9,12 +9,15 @@ from typing import Self
 import pyarrow as pa
 
 from expunge.data.records.column_types import UuidLayoutError, UuidOrderCheck
-from expunge.data.records.id_columns import find_rounded_ids
+from expunge.data.records.id_columns import find_double_candidates, find_rounded_ids, find_zero_padded_ids
 from expunge.data.records.rounded_ids import ROUNDED_COLUMN_REASON
 from expunge.data.records.schema import ID_FIELDS
 from expunge.errors import InvalidInputError
 from expunge.files.readers.id_scans import IdScan
-from expunge.files.readers.rounded_columns import ZeroPaddedIds
+from expunge.files.readers.rounded_columns import SuspectIds
+
+# For a spreadsheet, and for a conversion to doubles.
+_SUSPECT_FINDERS = (find_zero_padded_ids, find_double_candidates)
 
 
 @dataclass
@@ -23,24 +26,27 @@ class FileChecks:
 
     # Id field -> the check that the file shares with the other files of its writer.
     uuid_checks: dict[str, UuidOrderCheck]
-    padded_ids: dict[str, ZeroPaddedIds] = field(default_factory=lambda: {name: ZeroPaddedIds() for name in ID_FIELDS})
+    # Id field and index in _SUSPECT_FINDERS -> its sample.
+    suspect_ids: dict[tuple[str, int], SuspectIds] = field(default_factory=lambda: defaultdict(SuspectIds))
     _lock: threading.Lock = field(default_factory=threading.Lock)
 
     def add_ids(self, id_columns: pa.Table) -> None:
         for name in id_columns.column_names:
-            padded_ids = ZeroPaddedIds.from_ids(id_columns[name].combine_chunks())
-            with self._lock:
-                self.padded_ids[name].add_evidence(padded_ids)
+            column = id_columns[name].combine_chunks()
+            for index, find_suspects in enumerate(_SUSPECT_FINDERS):
+                ids = SuspectIds.from_ids(column, find_suspects)
+                with self._lock:
+                    self.suspect_ids[name, index].add_evidence(ids)
 
     def add_evidence(self, other: Self) -> None:
         """Add the ids of `other`, all of whose blocks have been read."""
         with self._lock:
-            for name in ID_FIELDS:
-                self.padded_ids[name].add_evidence(other.padded_ids[name])
+            for key, ids in other.suspect_ids.items():
+                self.suspect_ids[key].add_evidence(ids)
 
     def check_columns(self) -> None:
         """After the last block, raise InvalidInputError if an id column is rounded."""
-        for name, ids in self.padded_ids.items():
+        for (name, _), ids in self.suspect_ids.items():
             if not ids.has_exact_id and find_rounded_ids(pa.array(ids.sample_ids, pa.large_string())):
                 raise InvalidInputError(f"field {name}: {ROUNDED_COLUMN_REASON}")
 

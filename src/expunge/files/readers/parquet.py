@@ -26,7 +26,9 @@ _MAX_EXPANDED_BYTES = 4 * BLOCK_BYTES
 _MAX_BLOCK_ROWS = 131_072
 _TABLE_FOOTER_KEYS = {b"iceberg.schema", b"hoodie_min_record_key", b"org.apache.hudi.bloomfilter"}
 # Spark's INT96 timestamps overflow silently in nanoseconds, which cover only the years 1677 to 2262.
-_open_file = partial(pq.ParquetFile, pre_buffer=False, coerce_int96_timestamp_unit="us")
+_open_file = partial(
+    pq.ParquetFile, pre_buffer=False, coerce_int96_timestamp_unit="us", page_checksum_verification=True
+)
 
 
 class _Layout(NamedTuple):

@@ -5,23 +5,22 @@ there a few such ids suffice, unless any block has an exact one.
 """
 
 import threading
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Self
 
+import numpy as np
 import pyarrow as pa
 
-from expunge.data.records.id_columns import find_zero_padded_ids
+from expunge.data.records.id_columns import MAX_SAMPLE_SIZE, find_zero_padded_ids
 from expunge.data.records.rounded_ids import ROUNDED_COLUMN_REASON, is_rounded_column
 from expunge.errors import InvalidInputError
 from expunge.files.readers.blocks import ParsedBlock
 
-# More distinct ids than `is_rounded_column` needs.
-_MAX_SAMPLE_SIZE = 100
-
 
 @dataclass
-class ZeroPaddedIds:
-    """A sample of the long numbers of an id column that have only zeros after digit 15."""
+class SuspectIds:
+    """A sample of the long numbers of an id column that one kind of tool may have rounded."""
 
     has_exact_id: bool = False
     sample_ids: set[str] = field(default_factory=set)
@@ -29,15 +28,15 @@ class ZeroPaddedIds:
     first_row_index: int | None = None
 
     @classmethod
-    def from_ids(cls, ids: pa.Array) -> Self:
-        row_indexes = find_zero_padded_ids(ids)
+    def from_ids(cls, ids: pa.Array, find_suspects: Callable[[pa.Array], np.ndarray | None]) -> Self:
+        row_indexes = find_suspects(ids)
         if row_indexes is None or not len(row_indexes):
             return cls(has_exact_id=row_indexes is None)
-        return cls(False, set(ids.take(row_indexes).unique()[:_MAX_SAMPLE_SIZE].to_pylist()), int(row_indexes[0]))
+        return cls(False, set(ids.take(row_indexes).unique()[:MAX_SAMPLE_SIZE].to_pylist()), int(row_indexes[0]))
 
     def add_evidence(self, other: Self) -> None:
         self.has_exact_id |= other.has_exact_id
-        if len(self.sample_ids) < _MAX_SAMPLE_SIZE:
+        if len(self.sample_ids) < MAX_SAMPLE_SIZE:
             self.sample_ids |= other.sample_ids
 
 
@@ -46,14 +45,14 @@ class RoundedColumnCheck:
     """The stricter check of a delimited file."""
 
     field_name: str
-    _ids: ZeroPaddedIds = field(default_factory=ZeroPaddedIds)
+    _ids: SuspectIds = field(default_factory=SuspectIds)
     _first_line_number: int | None = None
     _lock: threading.Lock = field(default_factory=threading.Lock)
 
     def add_block(self, block: ParsedBlock) -> None:
         """`block` must still have its escapes: a spreadsheet does not round an escaped cell. This is thread-safe."""
         for ids in block.columns.get(self.field_name, []):
-            padded_ids = ZeroPaddedIds.from_ids(ids)
+            padded_ids = SuspectIds.from_ids(ids, find_zero_padded_ids)
             with self._lock:
                 self._ids.add_evidence(padded_ids)
                 if padded_ids.first_row_index is not None:

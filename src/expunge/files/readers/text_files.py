@@ -47,20 +47,58 @@ class _Bzip2Reader(io.RawIOBase):
         super().close()
 
 
-def open_text_file(path: Path, encoding: str) -> pa.NativeFile:
-    """Return the decompressed content of `path` in UTF-8. The byte order mark of UTF-16 overrides `encoding`.
+class _NonUtf8Reader(io.RawIOBase):
+    """Raises InvalidInputError at the end of a file that is UTF-8 and not ASCII, whose ids `encoding` would change."""
 
-    That of UTF-8 stays.
-    """
-    try:
-        codecs.lookup(encoding)
-    except LookupError:
-        raise InvalidInputError(f"unknown --encoding: {encoding}") from None
+    def __init__(self, file: io.BufferedReader, encoding: str) -> None:
+        self._file = file
+        self._encoding = encoding
+        self._decoder = codecs.getincrementaldecoder("utf-8")()
+        self._is_utf8 = self._is_ascii = True
+
+    def readable(self) -> bool:
+        return True
+
+    def readinto(self, buffer: Any) -> int:
+        data = self._file.read(len(buffer))
+        try:
+            self._is_ascii &= self._is_utf8 and self._decoder.decode(data, final=not data).isascii()
+        except UnicodeDecodeError:
+            self._is_utf8 = False
+        if not data and self._is_utf8 and not self._is_ascii:
+            raise InvalidInputError(
+                f"the text is valid UTF-8, which --encoding {self._encoding} would read as other characters. Give this"
+                " file in a command without that flag or, if it really has that encoding, convert it to UTF-8"
+            )
+        buffer[: len(data)] = data
+        return len(data)
+
+    def close(self) -> None:
+        self._file.close()
+        super().close()
+
+
+def open_text_file(path: Path, encoding: str) -> pa.NativeFile:
+    """Apply `decode_file` to the decompressed content of `path`."""
     file = path.open("rb")
     if (compression := get_compression(path)) == "bz2":
         file = io.BufferedReader(_Bzip2Reader(file))
     elif compression:
         file = io.BufferedReader(pa.CompressedInputStream(file, compression))
+    return decode_file(file, encoding)
+
+
+def decode_file(file: io.BufferedReader, encoding: str) -> pa.NativeFile:
+    """Return the content of `file` in UTF-8. A byte order mark overrides `encoding`, and that of UTF-8 stays."""
+    try:
+        is_utf8 = codecs.lookup(encoding).name.startswith("utf-8")
+    except LookupError:
+        file.close()
+        raise InvalidInputError(f"unknown --encoding: {encoding}") from None
     if _UTF16_MARK.match(file.peek()):
         encoding = "utf-16"
+    elif file.peek().startswith(codecs.BOM_UTF8):
+        encoding = "utf-8"
+    elif not is_utf8:
+        file = io.BufferedReader(_NonUtf8Reader(file, encoding))
     return pa.transcoding_input_stream(pa.PythonFile(file, "r"), encoding, "utf-8")

@@ -42,7 +42,7 @@ class LabelConverter:
 
     def is_label_cell(self, field: str, text: str) -> bool:
         """Return whether a record may have `text` in the column of the label field `field`."""
-        if field != "label" and text.strip().lower() in NULL_SPELLINGS:
+        if field != "label" and is_null_spelling(text):
             return True
         return text.lstrip().startswith("{") if field == "labels" else self.is_valid_label(text)
 
@@ -65,6 +65,10 @@ class LabelConverter:
 
 def is_label_field(field: str) -> bool:
     return field in ("label", "labels") or field.startswith(LABEL_PREFIX)
+
+
+def is_null_spelling(text: str) -> bool:
+    return text.strip().lower() in NULL_SPELLINGS
 
 
 def replace_null_spellings(column: pa.Array) -> pa.Array:
