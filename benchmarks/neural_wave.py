@@ -329,19 +329,24 @@ class NeuralRun:
         description, texts = self.cluster.read_description(), self.texts
         (predictor,) = (item for item in description.processes if (item.node, item.role) == ("node-0", "predictor"))
         process, step = psutil.Process(predictor.pid), batch_size * caller_count
+        members = (process, *process.children())  # The model scores in a child.
+
+        def sum_cpu_seconds() -> float:
+            return float(sum(sum(member.cpu_times()[:2]) for member in members))
+
         compute_logits = fold_weights(load_model(self.specification, "serving"), self.voters[min(self.voters)])
         ratios = []
         client = Client(description.gateway_urls, description.token, predictor_urls=description.predictor_urls[0])
         with client, ThreadPoolExecutor(caller_count) as callers:
             for _ in range(self.arguments.repeats):
-                single_seconds, start_seconds = 0.0, sum(process.cpu_times()[:2])
+                single_seconds, start_seconds = 0.0, sum_cpu_seconds()
                 for block in split_texts(texts, COST_BLOCK_TEXT_COUNT):
                     single_seconds -= time.thread_time()
                     for batch in split_texts(block, step):
                         compute_logits(pack_texts(batch))
                     single_seconds += time.thread_time()
                     list(callers.map(client.predict, split_texts(block, batch_size)))
-                ratios.append(round((sum(process.cpu_times()[:2]) - start_seconds) / single_seconds, 2))
+                ratios.append(round((sum_cpu_seconds() - start_seconds) / single_seconds, 2))
         return {"single_model_ms": round(1000 * single_seconds / len(texts), 2), "ratios": ratios}
 
     def check_history(self) -> dict[str, Any]:

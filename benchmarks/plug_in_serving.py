@@ -58,7 +58,9 @@ def run_benchmark() -> int:
         for pid in (os.getpid(), *(process.pid for process in processes)):
             pin_process(psutil.Process(pid), cpus[len(predictors) :] or cpus)
         for index, process in enumerate(predictors):
-            pin_process(process, [cpus[index % len(cpus)]])
+            for member in (process, *process.children()):  # A plug-in scores in a child.
+                pin_process(member, [cpus[index % len(cpus)]])
+        members = [member for process in predictors for member in (process, *process.children())]
         urls = uvloop.run(list_predictor_urls(endpoints))
         for index, seconds in enumerate([WARM_UP_SECONDS] + [arguments.seconds] * arguments.repeats):
             with create_prediction_load(profile, urls, endpoints.token, dataset.messages, seconds) as load:
@@ -67,15 +69,15 @@ def run_benchmark() -> int:
                 runs[f"run_{index}"] = summarize_requests(records)
                 violations += check_predictions(records)
         saturating = dataclasses.replace(profile, rate=SATURATING_RATE_PER_CORE * len(predictors))
-        initial_cpu_seconds = read_cpu_seconds(predictors)
+        initial_cpu_seconds = read_cpu_seconds(members)
         with create_prediction_load(saturating, urls, endpoints.token, dataset.messages, SATURATED_SECONDS) as load:
             answered_count = len(select_answered(load.wait()))
-        cpu_seconds = read_cpu_seconds(predictors) - initial_cpu_seconds
+        cpu_seconds = read_cpu_seconds(members) - initial_cpu_seconds
         runs["saturated"] = {"cpu_microseconds_per_request": round(1e6 * cpu_seconds / answered_count, 1)}
         memory = {
-            "shared_weight_bytes": sum(count_shared_bytes(process, "pss") for process in predictors),
+            "shared_weight_bytes": sum(count_shared_bytes(process, "pss") for process in members),
             "mapped_weight_bytes_per_process": max(count_shared_bytes(process, "rss") for process in predictors),
-            "private_bytes_per_process": max(process.memory_full_info().uss for process in predictors),
+            "private_bytes_per_process": sum(process.memory_full_info().uss for process in members) // len(predictors),
         }
     print_result({"core_count": len(predictors), **runs, "memory": memory, "violations": violations}, arguments.json)
     return 1 if violations else 0

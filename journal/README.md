@@ -234,6 +234,10 @@ before the split into subpackages.
 - [The full profile on separate machines](decisions/full-scale.md)
 - [Final measurements](decisions/final-measurements.md)
 
+## Decisions of 0.9.0
+
+- [A plug-in scores in its own process](decisions/plug-in-serving-processes.md)
+
 ## Open bugs
 
 - [A paused original's late write of several entries stops its replacement's next start](bugs/identity-late-entries-fork-the-archive.md)
@@ -241,7 +245,6 @@ before the split into subpackages.
 - [Predictions stop if grantors restart while no leader can commit](bugs/serving-restarted-grantors.md)
 - [A slow prediction request gets 503 under frequent erasures](bugs/serving-slow-request-fails-under-erasures.md)
 - [Without a leader, a restarted predictor waits if the metadata store lacks the active version](bugs/serving-store-lacks-active-version.md)
-- [A request can make an unpromoted plug-in stop a predictor](bugs/serving-candidate-crashes-predictor.md)
 - [A third copy that is still being written makes the health `degraded`](bugs/status-copy-in-flight-degrades.md)
 - [A predictor that lags waits for etcd while the leader's node is frozen](bugs/serving-lagging-predictor-waits.md)
 - [A predictor whose sums are late is left behind, and refuses requests](bugs/serving-late-sums-refuse-requests.md)
@@ -256,6 +259,12 @@ No program can decide these cases. Each entry has the argument.
 
 ## Fixed bugs
 
+- [A Rust panic in a plug-in ended every predictor](bugs/serving-panic-ends-predictors.md)
+- [Predictors kept a deleted ensemble's weights](bugs/serving-deleted-ensemble-stays-in-memory.md)
+- [A request could make an unpromoted plug-in stop a predictor](bugs/serving-candidate-crashes-predictor.md)
+- [One plug-in was scored with another's modules and settings](bugs/models-plug-ins-share-modules-and-settings.md)
+- [A first pin with empty logits turned their comparison off for ever](bugs/models-empty-pin-matches-everything.md)
+- [A predictor answered from a declared file that had changed](bugs/models-changed-declared-file-is-served.md)
 - [`score` reads a TSV file of one column as CSV](bugs/score-reads-one-column-tsv-as-csv.md)
 - [`report --until DAY+02:00` reads the offset as a time](bugs/report-reads-offset-as-time.md)
 - [After a power loss, `receipt --file` leaves an index and empty receipts](bugs/receipts-empty-after-power-loss.md)

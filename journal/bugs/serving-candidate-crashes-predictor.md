@@ -1,29 +1,26 @@
-# A request can make an unpromoted plug-in stop a predictor
+# A request could make an unpromoted plug-in stop a predictor
 
-A predictor scores every ensemble in one process. If an input makes an unpromoted plug-in crash or hang, that predictor also stops serving the promoted
-ensemble (P4), until it restarts. Only a request that names the ensemble can do that. Delete that ensemble.
+If an input made an unpromoted plug-in crash or hang, that predictor also stopped serving the promoted ensemble (P4).
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
-A reading of every place that loads a plug-in, when [training moved to a child process](../decisions/plug-in-processes.md).
+A reading of every place that loads a plug-in, when [training moved to a child process](../decisions/plug-in-processes.md). The independent, model-run test of stated limits then showed that one call reaches every predictor.
 
 ## How it showed
 
-A plug-in that raises SIGSEGV on one text ended the predictor, which its supervisor restarted.
+A regular expression backtracked on one text. The SDK repeated the call at all three predictors, and the promoted ensemble had no answer for the 60 s of the test.
 
 ## Cause
 
-`EnsembleLoader` imports the plug-in. A trial in a child process precedes that, but covers only the import, the constructor and the probe inputs.
+A predictor scored every ensemble in its own process.
 
 ## Fix
 
-Not attempted. A child that scores needs the voters' memory files, a reload after each crash, and a round trip for each batch, where the linear example
-has a p99 of 1.0 to 1.3 ms in all. Isolating only unpromoted ensembles does not suffice, because a promotion requires that every predictor has loaded one.
+Each plug-in ensemble scores in [a child process of its own](../decisions/plug-in-serving-processes.md), which is replaced after a crash or a timeout. That page has the cost.
 
 ## Tests
 
-Expected to fail:
-
-- `tests/system/test_plug_in_isolation.py::test_request_that_crashes_a_candidate_leaves_the_predictor_running`
+- `tests/system/test_plug_in_isolation.py::test_request_that_crashes_or_hangs_a_candidate_leaves_the_predictor_running`
+- `tests/services/test_predictor_plug_ins.py::test_process_that_ends_is_replaced_without_the_store`

@@ -47,7 +47,7 @@ loads no version without a pin. That one rule covers a new cluster, a new ensemb
 
 The first version treated declared files in the same way, and an independent test got 69 wrong replies in the 0.9 s after `cp new old`. A predictor now calls
 `stat` on them around each batch. Stopping on any change would stop every predictor that holds the right weights in memory as soon as a deployment copies
-the new ones. So a change triggers the probes, and the digests too if the process maps the file.
+the new ones. So a change triggers the probes, and the digests too if the process [may use the file](../bugs/models-changed-declared-file-is-served.md).
 
 ## Skipped checks
 

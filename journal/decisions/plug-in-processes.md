@@ -54,6 +54,6 @@ likely cause. A first job waits 0.9 s for a NumPy plug-in's start, and 2.5 s mor
 
 | Place | Now |
 |---|---|
-| Predictor, reducer | They import it. An unpromoted one must first load in a child, and none is imported before the catalog names it. [A fault in a request](../bugs/serving-candidate-crashes-predictor.md) is open. |
+| Predictor, reducer | They [use a child too](plug-in-serving-processes.md). |
 | Supervisor, worker, `ensemble create` | They already used a child. A hung import delays that start or that command, which the operator sees. |
 | Gateway | It needed the plug-in only to copy checkpoints into a backup, which no longer has any. |

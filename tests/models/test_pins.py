@@ -92,6 +92,17 @@ def test_result_that_a_process_cannot_repeat_pins_nothing():
     assert "two runs" in find_pin_error(add_pin(UNPINNED, "serving", FINGERPRINT), "serving", unrepeatable)
 
 
+@pytest.mark.parametrize("field", ["probe_logits", "state_digest"])
+def test_result_that_the_first_process_could_not_repeat_is_pinned_by_the_next(field):
+    unrepeatable = replace(FINGERPRINT, **{field: b""})
+    ensemble = add_pin(UNPINNED, "serving", unrepeatable)
+    nonconforming = replace(ensemble, check_error="(repeated_run)")
+    assert add_pin(nonconforming, "serving", FINGERPRINT) == nonconforming
+    ensemble = add_pin(ensemble, "serving", FINGERPRINT)
+    assert ensemble.serving_pin == FINGERPRINT
+    assert find_pin_error(ensemble, "serving", OTHER_LOGITS) and find_pin_error(ensemble, "serving", unrepeatable)
+
+
 def test_model_that_refuses_the_probes_has_a_fingerprint():
     class RefusingModel(ByteModel):
         def compute_indexes(self, text):

@@ -13,7 +13,6 @@ import pytest
 
 from expunge.config import EnsembleConfig, ModelConfig
 from expunge.control.quorum.grantor import Grantor
-from expunge.models.base import unpack_texts
 from expunge.models.kernels.aggregation import RULES
 from expunge.models.voter_ensemble import VoterEnsemble
 from expunge.protocol import PollVersion
@@ -33,20 +32,15 @@ from tests.support.fake_serving import (
     read_response,
     start_predictor,
 )
-from tests.support.model_plugins import ByteModel
 from tests.support.store_cluster import run_store_cluster
 from tests.support.waiting import wait_until_async
 
-BYTE_MODEL = ModelConfig("tests.support.model_plugins:ByteModel")
+OVERFLOWING_MODEL = ModelConfig("tests.support.model_plugins:OverflowingModel")
 
 
 @pytest.mark.parametrize("aggregation", RULES)
-async def test_nan_logit_is_an_error_under_every_aggregation(tmp_path, monkeypatch, aggregation):
-    def compute_logits(model, weights, inputs):
-        return np.array([np.nan if text == "overflow" else 0.0 for text in unpack_texts(inputs)])
-
-    monkeypatch.setattr(ByteModel, "compute_logits", compute_logits)
-    config = create_config(ensemble=EnsembleConfig(aggregation=aggregation), model=BYTE_MODEL)
+async def test_nan_logit_is_an_error_under_every_aggregation(tmp_path, aggregation):
+    config = create_config(ensemble=EnsembleConfig(aggregation=aggregation), model=OVERFLOWING_MODEL)
     async with start_predictor(tmp_path, config) as running:
         assert [(await running.predict_texts([text])).status for text in ("overflow", "hello")] == [500, 200]
 

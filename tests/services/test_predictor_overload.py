@@ -12,7 +12,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from expunge.config import EnsembleConfig, ModelConfig
+from expunge.config import EnsembleConfig
 from expunge.errors import InvalidInputError
 from expunge.models.base import count_inputs, unpack_texts
 from expunge.models.fused_ensemble import SummedEnsemble
@@ -21,31 +21,31 @@ from expunge.models.voter_ensemble import VoterEnsemble
 from expunge.services.predictor import predict_route, scoring, scoring_queue
 from expunge.services.predictor.connections import STEP_REQUEST_COUNT, HttpLimits, HttpServer
 from tests.support.fake_serving import create_config, encode_request, read_response, start_predictor
-from tests.support.model_plugins import ByteModel
 from tests.support.waiting import wait_until_async
 
-PLUGIN = ModelConfig("tests.support.model_plugins:ByteModel")
+# A built-in model whose voters are not summed. It scores in the predictor's process, where a test can slow it down.
+UNFUSED = EnsembleConfig(aggregation="mean_probability")
 
 
-def slow_down_plugin(monkeypatch):
+def slow_down_model(monkeypatch):
     """Make each input take 1 ms for each voter. Return the list of the threads that score requests."""
-    threads, compute_logits = [], ByteModel.compute_logits
+    threads, compute_scores = [], VoterEnsemble.compute_scores
 
-    def compute_slowly(model, weights, inputs):
+    def compute_slowly(ensemble, inputs):
         if unpack_texts(inputs) != unpack_texts(create_probe_input(EnsembleConfig())):
             threads.append(threading.current_thread())
-        time.sleep(0.001 * count_inputs(inputs))
-        return compute_logits(model, weights, inputs)
+        time.sleep(0.001 * count_inputs(inputs) * ensemble.voter_count)
+        return compute_scores(ensemble, inputs)
 
-    monkeypatch.setattr(ByteModel, "compute_logits", compute_slowly)
+    monkeypatch.setattr(VoterEnsemble, "compute_scores", compute_slowly)
     return threads
 
 
 async def test_short_requests_overtake_long_ones_which_never_run_on_the_event_loop(tmp_path, monkeypatch):
     texts = [f"free {index}" for index in range(1024)]
-    async with start_predictor(tmp_path, create_config(model=PLUGIN)) as running:
+    async with start_predictor(tmp_path, create_config(ensemble=UNFUSED)) as running:
         expected_scores = running.plane.compute_scores(texts)
-        threads = slow_down_plugin(monkeypatch)
+        threads = slow_down_model(monkeypatch)
         long_requests = [asyncio.create_task(running.predict_texts(texts, min_version=0)) for _ in range(4)]
         await wait_until_async(lambda: sum(task.done() for task in long_requests) == 2)
         version = running.plane.commit_version({0: None})
@@ -62,8 +62,8 @@ async def test_excess_short_requests_get_429_and_later_ones_are_answered(tmp_pat
             writer.write(encode_request({"texts": ["hello"]}, Expunge_Min_Version=0) * 200)
             return [await read_response(reader) for _ in range(200)]
 
-    async with start_predictor(tmp_path, create_config(model=PLUGIN)) as running:
-        threads = slow_down_plugin(monkeypatch)
+    async with start_predictor(tmp_path, create_config(ensemble=UNFUSED)) as running:
+        threads = slow_down_model(monkeypatch)
         replies = [reply for burst in await asyncio.gather(*(send_burst() for _ in range(10))) for reply in burst]
         assert {(reply.status, reply.headers.get("retry-after")) for reply in replies} == {(200, None), (429, "1")}
         assert (await running.predict_texts()).status == 200
@@ -80,7 +80,10 @@ async def test_batches_of_a_model_with_quick_calls_stay_on_the_event_loop(tmp_pa
 
     monkeypatch.setattr(VoterEnsemble, "compute_scores", record_batch)
     monkeypatch.setattr(scoring, "time", Mock(perf_counter=lambda: sum(count for _, count in batches) * 0.0001))
-    async with start_predictor(tmp_path, create_config(model=PLUGIN)) as running, running.connect() as (reader, writer):
+    async with (
+        start_predictor(tmp_path, create_config(ensemble=UNFUSED)) as running,
+        running.connect() as (reader, writer),
+    ):
         writer.write(encode_request({"texts": ["hello"]}, Expunge_Min_Version=0) * 200)
         assert {(await read_response(reader)).status for _ in range(200)} == {200}
         assert (await running.predict_texts(["hello"] * 1024, min_version=0)).status == 200
@@ -134,7 +137,7 @@ async def test_refusals_leave_most_of_the_cpu_time_to_the_model(tmp_path, monkey
 
     monkeypatch.setattr(VoterEnsemble, "compute_scores", compute_for_100_microseconds_an_input)
     monkeypatch.setattr(scoring, "time", Mock(perf_counter=lambda: sum(input_counts) * 0.0001))
-    async with start_predictor(tmp_path, create_config(model=PLUGIN), http_limits=HttpLimits(5000)) as running:
+    async with start_predictor(tmp_path, create_config(ensemble=UNFUSED), http_limits=HttpLimits(5000)) as running:
         assert (await running.predict_texts(min_version=0)).status == 200
         clients, status_counts = start_looping_clients(running)
         await wait_until_async(lambda: status_counts[429])
@@ -176,7 +179,10 @@ async def test_long_requests_that_have_not_started_hold_no_version(tmp_path, mon
 
     monkeypatch.setattr(VoterEnsemble, "compute_scores", compute_when_allowed)
     monkeypatch.setattr(scoring, "time", Mock(perf_counter=lambda: sum(input_counts) * 0.001))
-    async with start_predictor(tmp_path, create_config(model=PLUGIN)) as running, running.connect() as (reader, writer):
+    async with (
+        start_predictor(tmp_path, create_config(ensemble=UNFUSED)) as running,
+        running.connect() as (reader, writer),
+    ):
         writer.write(encode_request({"texts": ["hello"] * 64}, Expunge_Min_Version=0) * 6)
         try:
             await wait_until_async(has_started.is_set)

@@ -9,14 +9,12 @@ from pathlib import Path
 from typing import Any
 from unittest.mock import Mock
 
-import numpy as np
 import pytest
 
 from expunge.catalog import Catalog, EnsembleDefinition
 from expunge.config import EnsembleConfig, ModelConfig
 from expunge.control.quorum.lease import RELEASED_VERSION
 from expunge.formats import VoterPage
-from expunge.models.base import unpack_texts
 from expunge.models.voter_ensemble import VoterEnsemble
 from expunge.protocol import PollVersion, ReleasePredictor, VersionUpdate
 from expunge.services.clock import LEASE_CLOCK, read_lease_clock
@@ -33,7 +31,6 @@ from tests.support.fake_serving import (
     read_response,
     start_predictor,
 )
-from tests.support.model_plugins import ByteModel
 from tests.support.waiting import wait_until_async
 
 UNFUSED = EnsembleConfig(aggregation="mean_probability")
@@ -409,12 +406,8 @@ async def test_model_that_is_corrupted_while_mapped_changes_no_score(
             assert reply["scores"] == plane.compute_scores(["free money"])
 
 
-async def test_nan_score_fails_only_its_own_request(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
-    def compute_logits(model: ByteModel, weights: Any, inputs: Any) -> Any:
-        return np.array([np.nan if text == "overflow" else 0.0 for text in unpack_texts(inputs)])
-
-    monkeypatch.setattr(ByteModel, "compute_logits", compute_logits)
-    config = create_config(model=ModelConfig("tests.support.model_plugins:ByteModel"))
+async def test_nan_score_fails_only_its_own_request(tmp_path: Path) -> None:
+    config = create_config(model=ModelConfig("tests.support.model_plugins:OverflowingModel"))
     async with start_predictor(tmp_path, config) as running, running.connect() as (reader, writer):
         writer.write(b"".join(encode_request({"texts": [text]}) for text in ("hello", "overflow", "lunch")))
         assert [(await read_response(reader)).status for _ in range(3)] == [200, 500, 200]

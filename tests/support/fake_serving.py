@@ -14,7 +14,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from expunge import formats, protocol
-from expunge.catalog import Catalog, ModelFingerprint, create_default_catalog, is_plug_in
+from expunge.catalog import Catalog, create_default_catalog, is_plug_in
 from expunge.config import ClusterConfig, Config, EnsembleConfig, NodeConfig, ProcessSettings, Secrets, ServingConfig
 from expunge.control.quorum.grantor import Grantor, RenewLease
 from expunge.control.versions.activation import VersionSnapshot
@@ -22,14 +22,15 @@ from expunge.control.versions.earlier_versions import encode_earlier_versions
 from expunge.errors import ObjectUnavailableError, UnavailableError
 from expunge.formats import ObjectReference, VersionHeader, VoterPage
 from expunge.models.base import Weights, pack_texts
-from expunge.models.ensemble import create_ensemble
+from expunge.models.ensemble import compile_scoring_kernels, create_ensemble
+from expunge.models.fingerprints import compute_fingerprint
 from expunge.models.registry import load_model
 from expunge.models.weights import decode_weights, encode_weights
 from expunge.services.clock import read_clock
 from expunge.services.model_reads import ModelReader
 from expunge.services.predictor.batcher import WaitLimits
 from expunge.services.predictor.connections import HttpLimits
-from expunge.services.predictor.server import Predictor, compile_scoring_kernels
+from expunge.services.predictor.server import Predictor
 from expunge.services.reducer.known_voters import KnownVoters
 from expunge.services.sums.model_pieces import get_piece_range
 from expunge.services.sums.protocol import GetModelPiece, GetSum, SumPart
@@ -38,7 +39,6 @@ from expunge.storage.objects.interface import compute_digest
 from expunge.transport.rpc import Ping, RpcPool
 from tests.support.waiting import wait_until_async
 
-EMPTY_PIN = ModelFingerprint("", (), b"")
 PAGE_SIZE = 4
 GRANTOR_NAMES = ("node-0", "node-1", "node-2")
 SECRETS = Secrets(
@@ -102,11 +102,12 @@ class FakeReducers(RpcPool):
 
 
 def create_pinned_catalog(specification) -> Catalog | None:
-    """Return the founding catalog, in which a plug-in has a pin that every fingerprint matches."""
+    """Return the founding catalog, in which a plug-in has its serving pin."""
     if not is_plug_in(specification):
         return None
     catalog = create_default_catalog(specification)
-    return replace(catalog, ensembles=(replace(catalog.ensembles[0], serving_pin=EMPTY_PIN),))
+    pin = compute_fingerprint(specification, load_model(specification, "serving"), "serving")
+    return replace(catalog, ensembles=(replace(catalog.ensembles[0], serving_pin=pin),))
 
 
 class FakeControlPlane:

@@ -33,6 +33,11 @@ class ByteModel:
         return np.array([weights["weights"][self.compute_indexes(text)].sum() for text in unpack_texts(inputs)])
 
 
+class OverflowingModel(ByteModel):
+    def compute_logits(self, weights, inputs):
+        return np.array([np.nan if text == "overflow" else 0.0 for text in unpack_texts(inputs)])
+
+
 class UnsavedOptimizerModel(ByteModel):
     def count_step(self, state):
         self.step_count += 1

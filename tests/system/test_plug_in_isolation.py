@@ -1,7 +1,13 @@
 """An unpromoted plug-in that crashes or hangs, beside a promoted built-in model, on real processes."""
 
+import math
+import os
 import signal
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
+import psutil
 import pytest
 
 from tests.support.ensembles import TEXTS, build_ensemble
@@ -58,10 +64,69 @@ def test_plug_in_that_holds_the_gil_ends_with_its_killed_trainer(start_cluster, 
         wait_until(lambda: not any(map(is_running, pids)))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/serving-candidate-crashes-predictor.md")
-def test_request_that_crashes_a_candidate_leaves_the_predictor_running(start_cluster, faults):
+def test_request_that_crashes_or_hangs_a_candidate_leaves_the_predictor_running(start_cluster, faults):
+    def send_to_candidate(text):
+        return send_to_predictor(cluster, 0, "POST", "/v1/predict", {"texts": [text], "ensemble": "next"})
+
     cluster = start_with_candidate(start_cluster)
-    (pid,) = (process.pid for process in cluster.read_description().processes if process.role == "predictor")
+    pids = {process.pid for process in cluster.read_description().processes}
+    score = wait_until(lambda: find_score(cluster))
     faults.start_fault("request", "crash")
-    send_to_predictor(cluster, 0, "POST", "/v1/predict", {"texts": ["fatal"], "ensemble": "next"})
-    assert pid not in faults.list_pids("request")
+    assert send_to_candidate("fatal").status == 500
+    assert find_score(cluster) == score
+    wait_until(lambda: send_to_candidate("hello").status == 200)
+
+    faults.start_fault("request", "hold_gil")
+    with ThreadPoolExecutor() as executor:
+        reply = executor.submit(send_to_candidate, "fatal")
+        wait_until(lambda: faults.list_pids("hang"))
+        assert (find_score(cluster), reply.done()) == (score, False)
+        faults.end_fault()
+    assert {process.pid for process in cluster.read_description().processes} == pids
+    assert pids.isdisjoint(faults.list_pids("import"))
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="the memory files are listed in /proc")
+def test_deleted_ensemble_leaves_no_weights_and_no_process_in_a_predictor(start_cluster, faults):
+    cluster = start_with_candidate(start_cluster)
+    (predictor,) = (
+        psutil.Process(item.pid) for item in cluster.read_description().processes if item.role == "predictor"
+    )
+
+    def has_weights():
+        return "expunge-weights" in Path(f"/proc/{predictor.pid}/maps").read_text()
+
+    with cluster.create_client() as client:
+        client.predict(TEXTS, ensemble="next")
+        assert has_weights()
+        client.delete_ensemble("next")
+        wait_until(lambda: not has_weights() and not predictor.children())
+
+
+CLASSIFIER_SOURCE = """
+import shared_constants
+from tests.support.model_plugins import ByteModel
+
+
+class Classifier(ByteModel):
+    is_linear = True
+
+    def compute_logits(self, weights, inputs):
+        return shared_constants.SCALE * super().compute_logits(weights, inputs)
+"""
+
+
+def test_ensemble_is_not_scored_with_a_module_that_an_earlier_one_imported(start_cluster, tmp_path, monkeypatch):
+    (directory := tmp_path / "plug-ins").mkdir()
+    (directory / "classifier.py").write_text(CLASSIFIER_SOURCE)
+    monkeypatch.setenv("PYTHONPATH", str(directory), prepend=os.pathsep)
+    cluster, logits = start_cluster(create_config(), node_count=1), []
+    with cluster.create_client() as client:
+        client.ingest(create_records(20))
+        for name, scale in (("first", "1"), ("second", "-1")):
+            (directory / "shared_constants.py").write_text(f"SCALE = {scale}")
+            build_ensemble(client, name, {"ensemble": {"shard_count": 1}, "model": {"name": "classifier:Classifier"}})
+            client.wait_until_settled(WAIT_SECONDS, ensemble=name)
+            (score,) = client.predict(TEXTS[:1], ensemble=name).scores
+            logits.append(math.log(score / (1 - score)))
+    assert logits[0] == pytest.approx(-logits[1]) and abs(logits[0]) > 1e-3

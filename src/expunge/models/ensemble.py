@@ -8,7 +8,9 @@ from expunge.models.base import Array, Inputs, Model, Weights, has_mean_weights
 from expunge.models.fused_ensemble import FusedEnsemble, Fusion
 from expunge.models.linear_fusion import LinearFusion
 from expunge.models.registry import load_model
+from expunge.models.validation import create_probe_input
 from expunge.models.voter_ensemble import VoterEnsemble
+from expunge.models.weights import decode_weights, encode_weights
 
 
 class ServedEnsemble(Protocol):
@@ -81,3 +83,16 @@ def create_ensemble(specification: TrainingSpecification, model: Model | None = 
     if fusion := create_fusion(specification, model):
         return FusedEnsemble(fusion)
     return VoterEnsemble.create_empty(model, specification.ensemble)
+
+
+def compile_scoring_kernels(specification: TrainingSpecification, model: Model) -> None:
+    """Add, score and drop an untrained model, so that no compilation stalls a request or a confirmation."""
+    weights = decode_weights(encode_weights(model.export_weights(model.create_state())))
+    probe_input = create_probe_input(specification.ensemble)
+    if (fusion := create_fusion(specification, model)) is None:
+        create_ensemble(specification, model).replace_voters({0: weights}).compute_scores(probe_input)
+        return
+    # One set of accumulators serves every step, because those of a large model take much memory.
+    fusion.add_terms(accumulators := fusion.create_accumulators(), weights, 1)
+    fusion.merge_accumulators(accumulators, 1)(probe_input)
+    fusion.add_terms(accumulators, weights, -1)

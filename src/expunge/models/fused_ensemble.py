@@ -44,12 +44,12 @@ class SummedEnsemble:
         self.accumulators = accumulators
         self.sum_bytes = count_bytes(accumulators)
         self.voter_count = voter_count
-        self._score_function = fusion.merge_accumulators(accumulators, voter_count) if voter_count else None
+        self.score_function = fusion.merge_accumulators(accumulators, voter_count) if voter_count else None
 
     def compute_scores(self, inputs: Inputs) -> Array:
-        if self._score_function is None:
+        if self.score_function is None:
             raise NoCleanModelError("no shard votes")
-        return self._score_function(inputs)
+        return self.score_function(inputs)
 
 
 class FusedEnsemble(SummedEnsemble):

@@ -20,9 +20,22 @@ def add_pin(ensemble: EnsembleDefinition, role: PinRole, fingerprint: ModelFinge
     if find_pin_error(ensemble, role, fingerprint):
         return ensemble
     pin = get_pin(ensemble, role) or fingerprint
+    if has_unpinned_results(ensemble, role, fingerprint):
+        pin = replace(pin, probe_logits=fingerprint.probe_logits, state_digest=fingerprint.state_digest)
     # A plug-in may declare further files without a new version.
     pin = replace(pin, file_digests=tuple(sorted({*pin.file_digests, *fingerprint.file_digests})))
     return replace(ensemble, training_pin=pin) if role == "training" else replace(ensemble, serving_pin=pin)
+
+
+def has_unpinned_results(ensemble: EnsembleDefinition, role: PinRole, fingerprint: ModelFingerprint) -> bool:
+    """Return whether `fingerprint` has a result that the pin's process could not repeat, and so left empty.
+
+    An empty result matches every process. A plug-in that fails its checks may repeat one only by chance.
+    """
+    if (pin := get_pin(ensemble, role)) is None or ensemble.check_error:
+        return False
+    has_new_logits = bool(fingerprint.probe_logits and not pin.probe_logits)
+    return has_new_logits or bool(fingerprint.state_digest and not pin.state_digest)
 
 
 def find_pin_error(ensemble: EnsembleDefinition, role: PinRole, fingerprint: ModelFingerprint) -> str | None:

@@ -19,7 +19,7 @@ import numpy as np
 from expunge.errors import InvalidInputError, UnavailableError
 from expunge.models.base import Array, Weights
 from expunge.models.memory_files import MFD_ALLOW_SEALING, MFD_CLOEXEC, create_memory_descriptor, seal_memory_file
-from expunge.models.weights import decode_weights, encode_weights
+from expunge.models.weights import decode_weights, encode_weights, list_encoded_parts
 
 # Without this, the first predictions of a voter would each take hundreds of page faults.
 _MAP_POPULATE = getattr(mmap, "MAP_POPULATE", 0)
@@ -43,7 +43,7 @@ def create_memory_file(weights: Weights) -> IO[bytes]:
         file: IO[bytes] = os.fdopen(create_memory_descriptor("expunge-weights", MFD_CLOEXEC | MFD_ALLOW_SEALING), "wb")
     else:
         file = tempfile.TemporaryFile()  # noqa: SIM115
-    file.write(encode_weights(weights))
+    file.writelines(list_encoded_parts(weights))
     file.flush()
     if sys.platform == "linux":
         seal_memory_file(file.fileno())

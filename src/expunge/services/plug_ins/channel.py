@@ -80,6 +80,14 @@ class Channel:
             for descriptor in descriptors:
                 os.close(descriptor)
 
+    def send_descriptor(self, descriptor: int) -> None:
+        socket.send_fds(self._socket, [b"\0"], [descriptor])
+
+    def receive_descriptor(self) -> int:
+        if not (descriptors := socket.recv_fds(self._socket, 1, 1)[1]):
+            raise ConnectionResetError
+        return descriptors[0]
+
     def _receive_bytes(self, size: int) -> bytearray:
         data = bytearray(size)
         view = memoryview(data)

@@ -1,4 +1,4 @@
-"""The program of a plug-in's process. It answers one request at a time on the socket that is its standard input.
+"""The program of a trainer's plug-in process. It answers one request at a time on the socket of its standard input.
 
 A request is `[name, *arguments]`. A reply is `[failure, result]`, where `failure` is None or a `Failure`. The first
 request loads the plug-in. Most others are the methods of `TrainingState`, on a state that `close_state` resets.
@@ -6,16 +6,11 @@ request loads the plug-in. Most others are the methods of `TrainingState`, on a 
 
 import contextlib
 import math
-import os
-import socket
-import traceback
 from collections.abc import Sequence
-from typing import Any, NoReturn
+from typing import Any
 
 import msgspec
-from setproctitle import setproctitle
 
-from expunge.catalog import PinRole
 from expunge.config import TrainingSpecification
 from expunge.errors import ExpungeError, InvalidInputError
 from expunge.models.base import unpack_records
@@ -31,20 +26,20 @@ from expunge.models.fingerprints import (
 from expunge.models.registry import load_model
 from expunge.models.weights import Buffer, decode_weights
 from expunge.services.plug_ins.channel import Channel, SharedBuffers
-from expunge.services.plug_ins.process import Failure
+from expunge.services.plug_ins.child_main import describe_failure, run_child
 from expunge.training.training_state import LocalTrainingState
 
 Reply = tuple[object, Sequence[Buffer]]
 
 
 class LoadedPlugIn:
-    def __init__(self, specification: TrainingSpecification, role: PinRole, buffers: SharedBuffers) -> None:
+    def __init__(self, specification: TrainingSpecification, buffers: SharedBuffers) -> None:
         self._specification = specification
         self._buffers = buffers
-        self.model = load_model(specification, role)
+        self.model = load_model(specification)
         self._file_statuses = self._read_file_statuses()
         # This also warms the plug-in up, so that no job's duration includes a compilation.
-        self.fingerprint = compute_fingerprint(specification, self.model, role)
+        self.fingerprint = compute_fingerprint(specification, self.model, "training")
         self._probe = ModelProbe(specification, self.model)
         self._state = self._create_state()
         self._has_started_job = False
@@ -103,12 +98,6 @@ class LoadedPlugIn:
         return read_file_statuses(list_model_files(self.model))
 
 
-def _describe_failure(error: BaseException) -> Failure:
-    # The message of a plug-in's own exception may quote a record.
-    message = str(error) if isinstance(error, ExpungeError) else None
-    return Failure(type(error).__name__, message, "".join(traceback.format_tb(error.__traceback__)))
-
-
 def _serve_requests(channel: Channel) -> None:
     buffers, plug_in = SharedBuffers(), None
     while True:
@@ -117,30 +106,16 @@ def _serve_requests(channel: Channel) -> None:
         failure = None
         try:
             if plug_in is None:
-                specification, role = msgspec.json.decode(payload, type=tuple[TrainingSpecification, PinRole])
-                plug_in = LoadedPlugIn(specification, role, buffers)
+                plug_in = LoadedPlugIn(msgspec.json.decode(payload, type=TrainingSpecification), buffers)
                 reply = [plug_in.model.version, plug_in.fingerprint], []
             else:
                 reply = plug_in.answer_request(request, payload)
         except BaseException as error:
-            failure = _describe_failure(error)
+            failure = describe_failure(error)
         # The parent owns the payload of a reply, which may still be in a write after `close_state`.
         channel.send_message([failure, reply[0]], reply[1], SharedBuffers())
         del payload, reply
 
 
-def _run_child() -> NoReturn:
-    setproctitle("expunge plug-in")
-    connection = socket.socket(fileno=os.dup(0))
-    os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
-    try:
-        _serve_requests(Channel(connection))
-    except ConnectionError:
-        pass
-    except BaseException:
-        traceback.print_exc()
-    os._exit(1)  # A normal exit would wait for the plug-in's threads.
-
-
 if __name__ == "__main__":
-    _run_child()
+    run_child("expunge plug-in", _serve_requests)

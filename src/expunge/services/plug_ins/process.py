@@ -1,18 +1,19 @@
 """The parent's side of a plug-in's process (`child.py`). Nothing that it receives can make it import the plug-in."""
 
 import asyncio
+import contextlib
 import logging
 import os
 import socket
 import subprocess
 import sys
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, NamedTuple
 
 import msgspec
 
-from expunge.catalog import ModelFingerprint, PinRole
+from expunge.catalog import ModelFingerprint
 from expunge.config import TrainingSpecification
 from expunge.errors import ExpungeError, InvalidInputError
 from expunge.models.check_results import KILLED_STATUSES
@@ -50,7 +51,7 @@ class LoadedModel(NamedTuple):
 class PlugInProcess:
     """The process and its descendants end with `close`, and with this process. One thread at a time may call it."""
 
-    def __init__(self) -> None:
+    def __init__(self, module_name: str = "expunge.services.plug_ins.child") -> None:
         connection, child_connection = socket.socketpair()
         self._channel = Channel(connection)
         self._is_killed = False
@@ -58,7 +59,7 @@ class PlugInProcess:
         try:
             with child_connection:
                 self._process = subprocess.Popen(
-                    [sys.executable, "-P", "-m", "expunge.services.plug_ins.child"],
+                    [sys.executable, "-P", "-m", module_name],
                     stdin=child_connection.fileno(),
                     env=os.environ | {"PYTHONPATH": os.pathsep.join(map(os.path.abspath, sys.path))},
                     process_group=group.id,
@@ -78,13 +79,11 @@ class PlugInProcess:
         self._is_killed = True
         self._process.kill()
 
-    async def load_model(
-        self, specification: TrainingSpecification, role: PinRole, timeout_seconds: float
-    ) -> LoadedModel:
+    async def load_model(self, specification: TrainingSpecification, timeout_seconds: float) -> LoadedModel:
         """This must be the first call."""
         try:
             async with asyncio.timeout(timeout_seconds):
-                result = await self.call_in_thread("load_model", [msgspec.json.encode([specification, role])])
+                result = await self.call_in_thread("load_model", [msgspec.json.encode(specification)])
         except TimeoutError:
             raise LoadTimeoutError(f"the plug-in did not load within {timeout_seconds:g} s") from None
         return msgspec.convert(result, LoadedModel)
@@ -100,17 +99,10 @@ class PlugInProcess:
 
     def call(self, request: list[Any], parts: Sequence[Buffer], buffers: SharedBuffers) -> tuple[Any, memoryview]:
         """Return the result and the payload of the reply. Raises InvalidInputError or PlugInError."""
-        try:
+        with self._close_on_error():
             mapping = self._channel.send_message(request, parts, buffers)
             (failure, result), payload = self._channel.receive_message(buffers)
             del mapping
-        except BaseException as error:
-            self.close()  # A part of a message may remain in the socket.
-            if isinstance(error, ConnectionError):
-                status = self._exit.result()
-                error_type = ProcessKilledError if status in KILLED_STATUSES else PlugInError
-                raise error_type(f"the plug-in's process ended with status {status}") from None
-            raise
         if failure is None:
             return result, payload
         type_name, message, stack = failure
@@ -118,6 +110,18 @@ class PlugInProcess:
             raise InvalidInputError(message)
         logger.error("the plug-in raised %s in %s\n%s", type_name, request[0], stack)
         raise PlugInError(f"the plug-in raised {type_name}")
+
+    @contextlib.contextmanager
+    def _close_on_error(self) -> Iterator[None]:
+        try:
+            yield
+        except BaseException as error:
+            self.close()  # A part of a message may remain in the socket.
+            if isinstance(error, ConnectionError):
+                status = self._exit.result()
+                error_type = ProcessKilledError if status in KILLED_STATUSES else PlugInError
+                raise error_type(f"the plug-in's process ended with status {status}") from None
+            raise
 
 
 def _wait_for_exit(process: subprocess.Popen[bytes], group: ProcessGroup) -> int:

@@ -12,26 +12,21 @@ import logging
 import threading
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from expunge.catalog import Catalog, EnsembleDefinition, get_local_index, is_plug_in
-from expunge.config import TrainingSpecification
 from expunge.control.quorum.lease import NO_VERSION
-from expunge.errors import ExpungeError, InvalidInputError, UnavailableError, UnreadableModelsError
+from expunge.errors import ExpungeError, UnavailableError, UnreadableModelsError
 from expunge.formats import ClusterIdentity, Voter
-from expunge.models.base import Model
-from expunge.models.ensemble import ServedEnsemble, create_ensemble, create_fusion
+from expunge.models.ensemble import ServedEnsemble, compile_scoring_kernels, create_fusion
 from expunge.models.fused_ensemble import SummedEnsemble
-from expunge.models.validation import create_probe_input
 from expunge.models.voter_ensemble import VoterEnsemble
-from expunge.models.weights import decode_weights, encode_weights
 from expunge.protocol import VersionUpdate
 from expunge.services.ensemble_models import load_ensemble_model
 from expunge.services.leader_client import LeaderCaller
-from expunge.services.plug_ins.trial import try_unpromoted_plug_in
 from expunge.services.predictor.committed_versions import CommittedVersion
-from expunge.services.predictor.model_loader import ModelLoader
-from expunge.services.predictor.plug_in_monitor import MonitoredEnsemble, PlugInMonitor
+from expunge.services.predictor.model_loader import LocalVoterFactory, ModelLoader
+from expunge.services.predictor.plug_in_host import PinnedEnsemble, PlugInHost
 from expunge.services.predictor.sum_loader import SumLoader
 from expunge.services.sums.reducer_client import ReducerClient
 from expunge.services.sums.result_cache import ByteLimit, ResultCache
@@ -45,7 +40,6 @@ ShardVoters = frozenset[tuple[int, Voter]]
 # The load of a model may take seconds of CPU time, so the delay between its attempts doubles.
 MODEL_RETRY_SECONDS = 1
 MAX_MODEL_RETRY_SECONDS = 30
-MONITOR_INTERVAL_SECONDS = 0.25
 LOAD_RETRY_SECONDS = 0.1
 # What was loaded for an announcement is kept for this long, in which the leader commits it or never will.
 PREFETCH_RETENTION_SECONDS = 2.0
@@ -80,19 +74,6 @@ class _PendingVersion:
     attempt_count: int = 0
     # True from the start of an attempt until the next is due.
     is_attempted: bool = False
-
-
-def compile_scoring_kernels(specification: TrainingSpecification, model: Model) -> None:
-    """Add, score and drop an untrained model, so that no compilation stalls a request or a confirmation."""
-    weights = decode_weights(encode_weights(model.export_weights(model.create_state())))
-    probe_input = create_probe_input(specification.ensemble)
-    if (fusion := create_fusion(specification, model)) is None:
-        create_ensemble(specification, model).replace_voters({0: weights}).compute_scores(probe_input)
-        return
-    # One set of accumulators serves every step, because those of a large model take much memory.
-    fusion.add_terms(accumulators := fusion.create_accumulators(), weights, 1)
-    fusion.merge_accumulators(accumulators, 1)(probe_input)
-    fusion.add_terms(accumulators, weights, -1)
 
 
 def _get_sum_bytes(ensemble: ServedEnsemble) -> int:
@@ -143,8 +124,10 @@ class EnsembleLoader:
         self._is_prefetching = False
         self._individual_prefetch: asyncio.Task[None] | None = None
         # None until the model is loaded, and after `close`.
-        self._loader: ModelLoader | SumLoader | None = None
-        self._monitor: PlugInMonitor | None = None
+        self._loader: ModelLoader[Any] | SumLoader | None = None
+        self._host: PlugInHost | None = None
+        if is_plug_in(definition.specification):
+            self._host = PlugInHost(lambda: self._definition, resources.identity, resources.leader)
         self._preparation = resources.tasks.create_task(self._prepare_model())
 
     def close(self) -> None:
@@ -200,38 +183,26 @@ class EnsembleLoader:
         return frozenset([*kept_voters, *filter(None, changes.values())])
 
     async def _prepare_model(self) -> None:
-        """A model that this machine cannot load must not stop the other ensembles."""
-
-        def load_model() -> tuple[ModelLoader | SumLoader, PlugInMonitor | None]:
-            specification, resources = self._definition.specification, self._resources
-            model = load_ensemble_model(self._definition, resources.identity)
-            compile_scoring_kernels(specification, model)
-            monitor = PlugInMonitor(specification, model, resources.leader) if is_plug_in(specification) else None
-            return self._create_loader(model), monitor
-
+        """A model that this machine cannot load must not stop the other ensembles. A plug-in's process is replaced."""
         retry_seconds = MODEL_RETRY_SECONDS
-        while self._loader is None:
+        while True:
             try:
-                await try_unpromoted_plug_in(self._definition, self._latest.catalog)
-                loader, self._monitor = await asyncio.to_thread(load_model)
-                if self._monitor and (pin_error := await self._monitor.wait_for_pin(lambda: self._definition)):
-                    raise InvalidInputError(pin_error)
-                self._loader = loader
-            except (Exception, SystemExit) as error:
+                if self._host is None:
+                    self._loader = await asyncio.to_thread(self._create_built_in_loader)
+                    return self._report_model_start()
+                await self._host.run_process(self._prepare_plug_in_loader)
+            except Exception as error:
+                has_served = self._loader is not None and self.model_error is None
                 self._set_model_error(str(error) if isinstance(error, ExpungeError) else type(error).__name__)
+            if has_served:
+                retry_seconds = MODEL_RETRY_SECONDS
+            else:
                 await asyncio.sleep(retry_seconds)
                 retry_seconds = min(2 * retry_seconds, MAX_MODEL_RETRY_SECONDS)
+
+    def _report_model_start(self) -> None:
         self._set_model_error(None)
         self._start_loads()
-        if self._monitor:
-            await self._monitor_plug_in(self._monitor)
-
-    async def _monitor_plug_in(self, monitor: PlugInMonitor) -> None:
-        """The operator may remove the pin, which this process or another then sets again."""
-        while True:
-            await asyncio.sleep(MONITOR_INTERVAL_SECONDS)
-            await monitor.repeat_probe()
-            self._set_model_error(monitor.get_change_error() or await monitor.wait_for_pin(lambda: self._definition))
 
     def _set_model_error(self, model_error: str | None) -> None:
         if model_error != self.model_error:
@@ -240,12 +211,22 @@ class EnsembleLoader:
             self.model_error = model_error
             self._report_failure()
 
-    def _create_loader(self, model: Model) -> ModelLoader | SumLoader:
+    def _create_built_in_loader(self) -> ModelLoader[Any] | SumLoader:
         specification, resources = self._definition.specification, self._resources
+        model = load_ensemble_model(self._definition, resources.identity)
+        compile_scoring_kernels(specification, model)
         if fusion := create_fusion(specification, model):
             return SumLoader(fusion, resources.node_name, resources.reducers)
-        empty_ensemble = VoterEnsemble.create_empty(model, specification.ensemble)
-        return ModelLoader(empty_ensemble, resources.object_store, resources.sharing_slots)
+        factory = LocalVoterFactory(VoterEnsemble.create_empty(model, specification.ensemble))
+        return ModelLoader(factory, resources.object_store, resources.sharing_slots)
+
+    async def _prepare_plug_in_loader(self, host: PlugInHost) -> None:
+        resources = self._resources
+        if self._loader is None and (fusion := await asyncio.to_thread(host.create_fusion)):
+            self._loader = SumLoader(fusion, resources.node_name, resources.reducers)
+        elif self._loader is None:
+            self._loader = ModelLoader(host, resources.object_store, resources.sharing_slots)
+        self._report_model_start()
 
     def _start_loads(self) -> None:
         """Abandon the versions that are no longer needed, and start the attempts that are due, the oldest first."""
@@ -258,12 +239,12 @@ class EnsembleLoader:
             elif (
                 self._loader is None
                 or pending.is_attempted
-                or (self._monitor and not self._monitor.can_serve(pending.definition))
+                or (self._host and not self._host.can_serve(pending.definition, pending.version.catalog))
             ):
                 continue
             # Without a task, because each iteration of the event loop takes tens of milliseconds under overload.
             elif ensemble := self._ensembles.find_result(pending.voters):
-                self._finish_version(pending.version, ensemble)
+                self._finish_version(pending, ensemble)
             elif self._may_start_load(pending.voters):
                 pending.is_attempted = True
                 self._running_loads[pending] = self._resources.tasks.create_task(self._attempt_load(pending))
@@ -287,7 +268,7 @@ class EnsembleLoader:
         number = pending.version.version
         pending.attempt_count += 1
         try:
-            self._finish_version(pending.version, await self._load_ensemble(pending.voters))
+            self._finish_version(pending, await self._load_ensemble(pending.voters))
         except ExpungeError as error:
             if pending.attempt_count == 10:
                 logger.warning("cannot load version %d: %.500r", number, error)
@@ -303,12 +284,13 @@ class EnsembleLoader:
             pending.is_attempted = False
             self._start_loads()
 
-    def _finish_version(self, version: CommittedVersion, ensemble: ServedEnsemble) -> None:
+    def _finish_version(self, pending: _PendingVersion, ensemble: ServedEnsemble) -> None:
+        version, host = pending.version, self._host
         if version.version >= self._ended_version:
             self._ended_version, self.unreadable_keys = version.version, []
         if self._pending_versions.pop(version.version, None) or version.version > self._loaded_version:
             self._loaded_version = max(self._loaded_version, version.version)
-            served = MonitoredEnsemble(ensemble, self._monitor) if self._monitor else ensemble
+            served = PinnedEnsemble(ensemble, host, pending.definition, version.catalog) if host else ensemble
             self._report_version(self._definition.id, version, served)
 
     async def _load_announcements(self) -> None:
@@ -327,8 +309,15 @@ class EnsembleLoader:
     async def _load_ensemble(self, voters: ShardVoters) -> ServedEnsemble:
         if (loader := self._loader) is None:
             raise UnavailableError(f"the model of ensemble {self._definition.name} is not loaded")
+
+        async def load_ensemble() -> ServedEnsemble:
+            ensemble = await loader.load_ensemble(dict(voters))
+            if self._host:
+                await self._host.prepare_ensemble(ensemble)
+            return ensemble
+
         try:
-            return await self._ensembles.get_result(voters, lambda: loader.load_ensemble(dict(voters)))
+            return await self._ensembles.get_result(voters, load_ensemble)
         except ExpungeError:
             raise
         except Exception as error:

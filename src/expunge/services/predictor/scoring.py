@@ -14,8 +14,10 @@ from expunge.errors import ExpungeError
 from expunge.models.base import Array, Inputs, get_logit_shape
 from expunge.models.ensemble import ServedEnsemble
 from expunge.models.validation import create_probe_input
+from expunge.services.plug_ins.process import PlugInError
+from expunge.services.plug_ins.serving_process import PlugInUnavailableError
 from expunge.services.predictor.inputs import pack_inputs, pack_texts_with_features
-from expunge.services.predictor.plug_in_monitor import ModelChangedError
+from expunge.services.predictor.plug_in_host import PinnedEnsemble
 
 logger = logging.getLogger(__name__)
 
@@ -39,6 +41,11 @@ MIN_BYTE_SECONDS = 1e-9
 MAX_CORRECTION_RATIO = 2
 
 
+def is_remote(ensemble: ServedEnsemble) -> bool:
+    """Return whether `ensemble` scores in a plug-in's process. That may hang, so the event loop must not call it."""
+    return isinstance(ensemble, PinnedEnsemble)
+
+
 class Scorer:
     """Estimates a batch as one call with one input, which is measured, plus learned rates for inputs and bytes.
 
@@ -50,6 +57,7 @@ class Scorer:
     def __init__(self) -> None:
         self.call_seconds = self._input_seconds = self._byte_seconds = 0.0
         self._calibrated_voter_count = 0
+        self._is_remote = False
 
     def is_calibrated(self, ensemble: ServedEnsemble) -> bool:
         return 1 / MAX_VOTER_COUNT_RATIO <= self._calibrated_voter_count / ensemble.voter_count <= MAX_VOTER_COUNT_RATIO
@@ -63,7 +71,7 @@ class Scorer:
         seconds, probe_input = math.inf, create_probe_input(config)
         for _ in range(PROBE_COUNT):
             # A thread's time includes its waits for the GIL, which would make a quick model look slow.
-            if seconds <= MAX_INLINE_PROBE_SECONDS:
+            if seconds <= MAX_INLINE_PROBE_SECONDS and not is_remote(ensemble):
                 seconds = min(seconds, self._time_probe(ensemble, probe_input))
             else:
                 seconds = min(seconds, await asyncio.to_thread(self._time_probe, ensemble, probe_input))
@@ -71,7 +79,7 @@ class Scorer:
         if not self._calibrated_voter_count:
             self._input_seconds = self.call_seconds / 2
             self._byte_seconds = self._input_seconds / TYPICAL_INPUT_BYTES
-        self._calibrated_voter_count = ensemble.voter_count
+        self._calibrated_voter_count, self._is_remote = ensemble.voter_count, is_remote(ensemble)
 
     def _time_probe(self, ensemble: ServedEnsemble, probe_input: Inputs) -> float:
         start_time = time.perf_counter()
@@ -84,7 +92,7 @@ class Scorer:
         return input_count * self._input_seconds + body_bytes * self._byte_seconds
 
     def has_quick_calls(self) -> bool:
-        return self.call_seconds <= MAX_QUICK_CALL_SECONDS
+        return self.call_seconds <= MAX_QUICK_CALL_SECONDS and not self._is_remote
 
     def can_run_inline(self, input_count: int, body_bytes: float, max_seconds: float = MAX_INLINE_SECONDS) -> bool:
         return self.call_seconds + self.estimate_seconds(input_count - 1, body_bytes) <= max_seconds
@@ -102,10 +110,10 @@ class Scorer:
             feature_count = config.extra_feature_count
             packed_inputs = pack_texts_with_features(inputs, feature_count) if feature_count else pack_inputs(inputs)
             scores = np.ascontiguousarray(ensemble.compute_scores(packed_inputs), np.float64)
-        except ModelChangedError as error:
-            return error
+        except (PlugInError, PlugInUnavailableError) as error:
+            return error.with_traceback(None)  # Its frames would keep the ensemble (P8).
         except Exception as error:
-            # A plug-in model may raise anything, and its message may quote an input.
+            # The message may quote an input.
             logger.error("the model raised %s", type(error).__name__)
             return ExpungeError(f"the model raised {type(error).__name__}")
         if scores.shape != get_logit_shape(config, len(inputs)):

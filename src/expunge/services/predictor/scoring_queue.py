@@ -24,8 +24,9 @@ from expunge.services.clock import read_lease_clock
 from expunge.services.predictor.metrics import PredictorMetrics
 from expunge.services.predictor.refusals import TYPICAL_REQUEST_SECONDS, RefusalPacer
 from expunge.services.predictor.request_groups import RequestGroup, ServedVersion
+from expunge.services.predictor.responses import UnpromotedEnsembleError
 from expunge.services.predictor.rounds import RoundRunner
-from expunge.services.predictor.scoring import MAX_INLINE_SECONDS, Scorer
+from expunge.services.predictor.scoring import MAX_INLINE_SECONDS, Scorer, is_remote
 from expunge.services.predictor.versions import LoadedEnsemble, VersionLoader
 
 # The inputs of a full batch cost this many calls, so at most 1/17 of the model's time goes to the calls' fixed cost.
@@ -140,7 +141,9 @@ class ScoringQueue:
             self._uncalibrated_groups += groups
             return
         inputs, body_bytes = _concatenate_inputs(groups)
-        if not self._short_requests and self._can_answer_at_once(groups, len(inputs), body_bytes):
+        if not (self._short_requests or is_remote(ensemble)) and self._can_answer_at_once(
+            groups, len(inputs), body_bytes
+        ):
             self._last_short_time = now
             scores = scorer.compute_scores(ensemble, served.config, inputs, body_bytes)
             if not _is_shared_failure(groups, scores):
@@ -204,8 +207,11 @@ class ScoringQueue:
         compute_scores = functools.partial(
             self._scorer.compute_scores, loaded.ensemble, loaded.served.config, inputs, body_bytes
         )
-        if not self._scorer.can_run_queued_batch_inline(len(inputs), body_bytes):
-            return await asyncio.get_running_loop().run_in_executor(self._executor, compute_scores)
+        if is_remote(loaded.ensemble) or not self._scorer.can_run_queued_batch_inline(len(inputs), body_bytes):
+            scores = await asyncio.get_running_loop().run_in_executor(self._executor, compute_scores)
+            if isinstance(scores, UnavailableError) and loaded.id != self._loader.catalog.promoted_id:
+                return UnpromotedEnsembleError(f"ensemble {loaded.served.ensemble_name} cannot answer: {scores}")
+            return scores
         start_cpu_seconds = time.thread_time()
         scores = compute_scores()
         self._refusals.model_seconds += time.thread_time() - start_cpu_seconds
@@ -409,7 +415,8 @@ def _is_abandoned(group: RequestGroup) -> bool:
 
 
 def _is_shared_failure(groups: list[RequestGroup], scores: Array | ExpungeError) -> bool:
-    return isinstance(scores, ExpungeError) and _count_requests(groups) > 1
+    is_input_error = isinstance(scores, ExpungeError) and not isinstance(scores, UnavailableError | NoCleanModelError)
+    return is_input_error and _count_requests(groups) > 1
 
 
 def _count_requests(groups: list[RequestGroup]) -> int:

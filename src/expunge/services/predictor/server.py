@@ -15,7 +15,7 @@ from expunge.catalog import MAX_ENSEMBLE_COUNT, MAX_SHARD_COUNT, Catalog, is_plu
 from expunge.config import NodeConfig, ProcessSettings, TrainingSpecification
 from expunge.control.quorum.lease import Lease
 from expunge.errors import InvalidInputError
-from expunge.models.ensemble import create_fusion
+from expunge.models.ensemble import compile_scoring_kernels, create_fusion
 from expunge.models.registry import load_model
 from expunge.protocol import WORKER_NAME_PREFIX
 from expunge.services.agent.client import AgentGrantorClient, AgentLeaderClient, AgentLink
@@ -27,7 +27,7 @@ from expunge.services.identity import create_identity
 from expunge.services.leader_client import LeaderCaller
 from expunge.services.predictor.batcher import PredictionBatcher, WaitLimits
 from expunge.services.predictor.connections import HttpLimits, HttpServer
-from expunge.services.predictor.ensemble_loader import LoaderResources, compile_scoring_kernels
+from expunge.services.predictor.ensemble_loader import LoaderResources
 from expunge.services.predictor.metrics import PredictorMetrics
 from expunge.services.predictor.page_reader import PageReader
 from expunge.services.predictor.rounds import RoundRunner

@@ -71,7 +71,8 @@ class VersionLoader:
         return self.promoted if name is None else self._loaded.get(self.catalog.get_ensemble(name).id)
 
     def list_loaded_ensemble_ids(self) -> tuple[int, ...]:
-        return tuple(self._loaded)
+        """One whose plug-in cannot score now does not count, so that it is not promoted."""
+        return tuple(key for key in self._loaded if not self._loaders[key].model_error)
 
     def list_model_errors(self) -> tuple[tuple[int, str], ...]:
         return tuple((key, loader.model_error) for key, loader in self._loaders.items() if loader.model_error)

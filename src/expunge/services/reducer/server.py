@@ -10,7 +10,7 @@ import gc
 from collections.abc import Iterable
 from typing import Any
 
-from expunge.catalog import MAX_ENSEMBLE_COUNT, EnsembleDefinition, create_default_catalog, get_ensemble_id
+from expunge.catalog import MAX_ENSEMBLE_COUNT, EnsembleDefinition, create_default_catalog, get_ensemble_id, is_plug_in
 from expunge.config import NodeConfig, ProcessSettings
 from expunge.control.replicas import get_placement_group
 from expunge.errors import ExpungeError, ForbiddenError, InvalidInputError, UnavailableError
@@ -23,7 +23,8 @@ from expunge.services.ensemble_models import load_ensemble_model
 from expunge.services.identity import create_identity
 from expunge.services.model_reads import ModelReader
 from expunge.services.node_ledger import EntryCache, NodeLedger, ReadCachedAncestors
-from expunge.services.plug_ins.trial import try_unpromoted_plug_in
+from expunge.services.plug_ins.described_fusion import create_described_fusion, describe_plug_in
+from expunge.services.plug_ins.serving_messages import ModelDescription
 from expunge.services.reducer.known_voters import KnownVoters
 from expunge.services.reducer.model_relay import ModelRelay
 from expunge.services.reducer.sum_service import SumService
@@ -63,7 +64,7 @@ class Reducer:
         self._settings = settings
         self._pool = pool
         self._catalog = create_default_catalog(settings.config.get_specification())
-        self._trials: dict[int, asyncio.Task[None]] = {}
+        self._descriptions: dict[int, asyncio.Task[ModelDescription]] = {}
         # A lagging predictor asks for swept models, whose reads must not keep the slots from those of other sums.
         self._objects = open_object_store(settings, pool, trusts_sweeps=True)
         self._models: ModelReader[Buffer] = ModelReader(self._objects.get, MAX_CACHED_MODEL_BYTES)
@@ -72,7 +73,7 @@ class Reducer:
         self._reducers = ReducerClient(pool, cluster.nodes)
         self._known_voters = KnownVoters()
         self._relay = ModelRelay(settings.node.name, self._models, self._reducers)
-        # By ensemble id. A plug-in may import large libraries, so it is loaded only once a request needs it.
+        # By ensemble id. A plug-in takes seconds to load, so it is described only once a request needs it.
         self._services: ResultCache[int, SumService] = ResultCache(2 * MAX_ENSEMBLE_COUNT, MAX_ENSEMBLE_COUNT)
         predictor_handlers: dict[type[Request[Any]], Handler] = {
             GetSum: self._get_sum,
@@ -95,9 +96,9 @@ class Reducer:
             await run_until_stopped(stop, repeat_forever(self._run_maintenance, MAINTENANCE_INTERVAL_SECONDS))
         finally:
             await self._server.close()
-            self._services.close()
             for service in self._services.results.values():
                 service.close()
+            self._services.close()
             self._relay.close()
             self._models.close()
             await self._objects.close()
@@ -176,16 +177,17 @@ class Reducer:
             await self._update_layout()
         if (ensemble := self._catalog.find_ensemble(ensemble_id)) is None:
             raise UnavailableError(f"{self._settings.node.name} knows no ensemble with {ensemble_id=}")
-        await self._wait_for_trial(ensemble)
-        fusion = await asyncio.to_thread(_load_fusion, ensemble, create_identity(self._settings))
+        identity = create_identity(self._settings)
+        description = await self._describe_plug_in(ensemble, identity) if is_plug_in(ensemble.specification) else None
+        fusion = await asyncio.to_thread(_load_fusion, ensemble, identity, description)
         return SumService(fusion, self._settings.node.name, self._models, self._reducers, self._known_voters)
 
-    async def _wait_for_trial(self, ensemble: EnsembleDefinition) -> None:
-        """A trial may outlast the call that starts it, so a later call takes its result."""
-        if ensemble.id not in self._trials:
-            self._trials[ensemble.id] = asyncio.create_task(try_unpromoted_plug_in(ensemble, self._catalog))
-        await asyncio.wait([self._trials[ensemble.id]])
-        self._trials.pop(ensemble.id).result()
+    async def _describe_plug_in(self, ensemble: EnsembleDefinition, identity: ClusterIdentity) -> ModelDescription:
+        """The plug-in's load may outlast the call that starts it, so a later call takes its result."""
+        if ensemble.id not in self._descriptions:
+            self._descriptions[ensemble.id] = asyncio.create_task(describe_plug_in(ensemble, identity))
+        await asyncio.wait([self._descriptions[ensemble.id]])
+        return self._descriptions.pop(ensemble.id).result()
 
 
 def _check_model_keys(voters: Iterable[Voter]) -> None:
@@ -194,8 +196,15 @@ def _check_model_keys(voters: Iterable[Voter]) -> None:
         raise ForbiddenError("a voter's object is not a model")
 
 
-def _load_fusion(ensemble: EnsembleDefinition, identity: ClusterIdentity) -> Fusion:
-    if (fusion := create_fusion(ensemble.specification, load_ensemble_model(ensemble, identity))) is None:
+def _load_fusion(
+    ensemble: EnsembleDefinition, identity: ClusterIdentity, description: ModelDescription | None
+) -> Fusion:
+    """`description` is that of a plug-in, which this process does not import."""
+    if description:
+        fusion = create_described_fusion(ensemble.specification, description)
+    else:
+        fusion = create_fusion(ensemble.specification, load_ensemble_model(ensemble, identity))
+    if fusion is None:
         raise InvalidInputError(f"the voters of ensemble {ensemble.name} cannot be summed")
     return fusion
 

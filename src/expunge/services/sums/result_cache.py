@@ -41,6 +41,9 @@ class ResultCache(Generic[Key, Result]):
     def close(self) -> None:
         for task in self._tasks.values():
             task.cancel()
+        # A reference cycle may keep this object for long, and a result may hold an erased user's terms (P8).
+        for key in list(self.results):
+            self.drop_result(key)
 
     def list_running_keys(self) -> list[Key]:
         return list(self._tasks)

@@ -108,7 +108,7 @@ class PlugInRunner:
         """A failure is the result, because no job may be waiting for it."""
         failure: ExpungeError
         try:
-            model = await process.load_model(self._ensemble.specification, "training", self._start_timeout_seconds)
+            model = await process.load_model(self._ensemble.specification, self._start_timeout_seconds)
             check_model_version(self._ensemble, self._identity, model.version)
             return model
         except LoadTimeoutError as error:

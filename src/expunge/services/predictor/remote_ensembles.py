@@ -1,0 +1,90 @@
+"""Ensembles that score in a plug-in's process.
+
+The predictor keeps the weights, in memory that it shares with that process. So an ensemble outlasts the process, and a
+new one gets it without a read from the store.
+"""
+
+import itertools
+import weakref
+from collections.abc import Callable, Mapping
+from typing import IO
+
+from expunge.models.base import Array, Inputs, Weights, count_inputs
+from expunge.models.weight_memory import MappedWeights, create_memory_file, map_memory_file
+from expunge.services.plug_ins.serving_messages import decode_array, encode_inputs
+from expunge.services.plug_ins.serving_process import ServingProcess
+
+# A batch may take this long, plus this multiple of what its calls would take with a short input.
+MIN_SCORING_TIMEOUT_SECONDS = 10
+SCORING_TIMEOUT_RATIO = 100
+
+_object_ids = itertools.count()
+
+# Returns the running process, and the duration of one call of its model. Raises PlugInUnavailableError.
+ProcessGetter = Callable[[], tuple[ServingProcess, float]]
+
+
+class RemoteVoter(MappedWeights):
+    def __init__(self, file: IO[bytes]) -> None:
+        super().__init__(map_memory_file(file))
+        self.id = next(_object_ids)
+
+    def send_file(self, process: ServingProcess, file: IO[bytes]) -> None:
+        """This closes `file`. To keep it open would take a descriptor for each voter."""
+        with file:
+            process.add_object(self, "add_voter", self.id, file=file)
+
+
+class RemoteEnsemble:
+    """Its methods block, so the event loop must not call them."""
+
+    def __init__(self, get_process: ProcessGetter, call_count: int) -> None:
+        """`call_count` is the number of the model's calls for one input."""
+        self.id = next(_object_ids)
+        self._get_process = get_process
+        self._call_count = call_count
+
+    def send_weights(self, process: ServingProcess) -> None:
+        """Make `process` hold this ensemble, unless it does."""
+        raise NotImplementedError
+
+    def compute_scores(self, inputs: Inputs) -> Array:
+        process, probe_seconds = self._get_process()
+        self.send_weights(process)
+        expected_seconds = probe_seconds * self._call_count * count_inputs(inputs)
+        timeout_seconds = MIN_SCORING_TIMEOUT_SECONDS + SCORING_TIMEOUT_RATIO * expected_seconds
+        scores = process.call_plug_in("compute_scores", self.id, encode_inputs(inputs), timeout_seconds=timeout_seconds)
+        return decode_array(scores)
+
+
+class RemoteMeanEnsemble(RemoteEnsemble):
+    """The score function of a `SummedEnsemble`."""
+
+    def __init__(self, get_process: ProcessGetter, mean_weights: Weights) -> None:
+        super().__init__(get_process, 1)
+        self._file = create_memory_file(mean_weights)
+        weakref.finalize(self, self._file.close)
+
+    def __call__(self, inputs: Inputs) -> Array:
+        return self.compute_scores(inputs)
+
+    def send_weights(self, process: ServingProcess) -> None:
+        if self.id not in process.object_ids:
+            process.add_object(self, "add_mean_ensemble", self.id, file=self._file)
+
+
+class RemoteVoterEnsemble(RemoteEnsemble):
+    def __init__(self, get_process: ProcessGetter, voters: Mapping[int, RemoteVoter], selected_count: int) -> None:
+        """`selected_count` is `voters_per_prediction`."""
+        super().__init__(get_process, min(selected_count or len(voters), len(voters)))
+        self.voter_count = len(voters)
+        self._voters = voters
+
+    def send_weights(self, process: ServingProcess) -> None:
+        if self.id in process.object_ids:
+            return
+        for voter in self._voters.values():
+            if voter.id not in process.object_ids:
+                voter.send_file(process, create_memory_file(voter))
+        voter_ids = {shard_index: voter.id for shard_index, voter in self._voters.items()}
+        process.add_object(self, "add_voter_ensemble", self.id, voter_ids, file=None)

@@ -1,0 +1,165 @@
+"""A predictor and the real process of its plug-in, against a scripted leader."""
+
+import asyncio
+import functools
+import gc
+import os
+import signal
+import sys
+from pathlib import Path
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from expunge import protocol
+from expunge.config import EnsembleConfig, ModelConfig
+from expunge.models.base import TextsWithFeatures, pack_texts, select_inputs, unpack_texts
+from expunge.models.pins import add_pin
+from expunge.services.plug_ins.serving_messages import decode_inputs, encode_inputs
+from expunge.services.predictor import ensemble_loader, remote_ensembles
+from tests.services.test_predictor_versions import isolate_shared_models  # noqa: F401
+from tests.support.fake_serving import FakeControlPlane, create_config, encode_request, read_response, start_predictor
+from tests.support.model_plugins import ByteModel
+from tests.support.plug_in_faults import is_running
+from tests.support.waiting import WAIT_SECONDS, wait_until_async
+
+wait_until = functools.partial(wait_until_async, timeout_seconds=WAIT_SECONDS)
+each_aggregation = pytest.mark.parametrize("aggregation", ["mean_logit", "mean_weights"])
+pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="the memory files are listed in /proc")
+
+
+class PanicException(BaseException):
+    """As a Rust library raises it."""
+
+
+class CommandedModel(ByteModel):
+    """An input can name a fault. The file `pid` has the last process id, and `scale` is an undeclared file."""
+
+    def __init__(self, specification):
+        directory = Path(specification.model.options["directory"])
+        if sys.argv[0].endswith("serving_child.py"):  # The scripted leader constructs it too.
+            (directory / "pid").write_text(str(os.getpid()))
+        self.scale = float((directory / "scale").read_text())
+
+    def compute_logits(self, weights, inputs):
+        texts = unpack_texts(inputs)
+        if "panic" in texts:
+            raise PanicException("panic")
+        if "crash" in texts:
+            signal.raise_signal(signal.SIGSEGV)
+        if "kill" in texts:
+            signal.raise_signal(signal.SIGKILL)
+        if "hang" in texts:
+            signal.raise_signal(signal.SIGSTOP)
+        return self.scale * super().compute_logits(weights, inputs)
+
+
+def create_plug_in_config(directory, aggregation="mean_logit"):
+    (directory / "scale").write_text("1")
+    model = ModelConfig(f"{__name__}:CommandedModel", {"directory": str(directory)})
+    return create_config(ensemble=EnsembleConfig(aggregation=aggregation), model=model)
+
+
+def read_pid(directory):
+    return int((directory / "pid").read_text())
+
+
+def list_weight_inodes(pid):
+    return {line.split()[4] for line in Path(f"/proc/{pid}/maps").read_text().splitlines() if "expunge-weights" in line}
+
+
+async def wait_for_scores(running, **options):
+    async with asyncio.timeout(WAIT_SECONDS):
+        while (reply := await running.predict_texts(["free money"], **options)).status != 200:
+            assert reply.status == 503
+            await asyncio.sleep(0.05)
+    return reply.parse_json()["scores"]
+
+
+@each_aggregation
+async def test_process_that_ends_is_replaced_without_the_store(tmp_path, monkeypatch, aggregation):
+    async with start_predictor(tmp_path, create_plug_in_config(tmp_path, aggregation)) as running:
+        expected_scores = running.plane.compute_scores(["free money"])
+        running.plane.objects.clear()
+        for text, expected_status in (("crash", 500), ("kill", 503), ("hang", 500)):
+            assert await wait_for_scores(running) == expected_scores
+            with monkeypatch.context() as patch:
+                if text == "hang":
+                    patch.setattr(remote_ensembles, "MIN_SCORING_TIMEOUT_SECONDS", 0.5)
+                assert (await running.predict_texts([text])).status == expected_status
+        assert await wait_for_scores(running) == expected_scores
+        await wait_until(running.predictor.is_serving)
+    await wait_until(lambda: not is_running(read_pid(tmp_path)))
+
+
+async def test_panic_fails_only_its_own_request(tmp_path):
+    config = create_plug_in_config(tmp_path)
+    async with start_predictor(tmp_path, config) as running, running.connect() as (reader, writer):
+        pid = read_pid(tmp_path)
+        writer.write(b"".join(encode_request({"texts": [text]}) for text in ("hello", "panic", "lunch")))
+        replies = [await read_response(reader) for _ in range(3)]
+        assert ([reply.status for reply in replies], read_pid(tmp_path)) == ([200, 500, 200], pid)
+        assert b"the model raised PanicException" in replies[1].body
+
+
+@each_aggregation
+async def test_both_processes_release_replaced_weights_without_a_collection(request, tmp_path, aggregation):
+    gc.disable()  # A purge does not wait for a collection.
+    request.addfinalizer(gc.enable)
+    async with start_predictor(tmp_path, create_plug_in_config(tmp_path, aggregation)) as running:
+        plane, pid = running.plane, read_pid(tmp_path)
+        await wait_for_scores(running)
+        assert (await running.predict_texts(["panic"])).status == 500
+        old_inodes = list_weight_inodes(pid)
+        assert old_inodes
+        version = plane.commit_version({0: plane.create_model(7), 1: None, 5: None})
+        assert await wait_for_scores(running, min_version=version) == plane.compute_scores(["free money"])
+        await wait_until(lambda: old_inodes.isdisjoint(list_weight_inodes(pid) | list_weight_inodes(os.getpid())))
+
+
+async def test_replacement_with_other_files_scores_nothing_until_they_are_restored(tmp_path, monkeypatch):
+    monkeypatch.setattr(ensemble_loader, "MAX_MODEL_RETRY_SECONDS", 1)
+    async with start_predictor(tmp_path, create_plug_in_config(tmp_path)) as running:
+        scores, loader = await wait_for_scores(running), running.predictor._loader
+        (tmp_path / "scale").write_text("2")
+        assert await wait_for_scores(running) == scores
+        await running.predict_texts(["crash"])
+        await wait_until(lambda: "differs from the pin" in str(loader.list_model_errors()))
+        assert ((await running.predict_texts()).status, running.predictor.is_serving()) == (503, False)
+        (tmp_path / "scale").write_text("1")
+        assert await wait_for_scores(running) == scores
+
+
+async def test_version_whose_pin_has_empty_logits_is_not_served_before_they_are_pinned(tmp_path, monkeypatch):
+    config = create_plug_in_config(tmp_path)
+    plane, proposals = FakeControlPlane(config), []
+    (ensemble,), call = plane.catalog.ensembles, plane.call
+
+    async def record_proposal(request, *arguments):
+        return proposals.append(request) if isinstance(request, protocol.PinModel) else await call(request, *arguments)
+
+    monkeypatch.setattr(plane, "call", record_proposal)
+    ensemble = replace(ensemble, serving_pin=replace(ensemble.serving_pin, probe_logits=b""))
+    plane.catalog = replace(plane.catalog, ensembles=(ensemble,), cluster_version=2)
+    plane.commit_version({0: plane.create_model(0)})
+    async with start_predictor(tmp_path, config, plane, waits_for_lease=False) as running:
+        await wait_until(lambda: len(proposals) > 2)
+        assert not running.predictor.is_serving()
+        plane.catalog = replace(plane.catalog, ensembles=(add_pin(ensemble, "serving", proposals[0].fingerprint),))
+        plane.commit_version({})
+        assert await wait_for_scores(running) == plane.compute_scores(["free money"])
+
+
+async def test_alias_of_a_built_in_model_is_summed_like_it(tmp_path):
+    config = create_config(model=ModelConfig("expunge.models.logistic:LogisticModel"))
+    async with start_predictor(tmp_path, config) as running:
+        assert await wait_for_scores(running) == running.plane.compute_scores(["free money"])
+        assert running.plane.reducers.requests
+
+
+def test_inputs_reach_the_process_unchanged():
+    texts, features = pack_texts(["a", "", "привет"]), np.arange(6, dtype=np.float32).reshape(3, 2)
+    for inputs in (texts, features, TextsWithFeatures(texts, features, np.array([True, False, True]))):
+        decoded = decode_inputs(encode_inputs(selected := select_inputs(inputs, 1, 3)))
+        assert repr(decoded) == repr(selected)
