@@ -26,6 +26,16 @@ Pausing the partitions was rejected: librdkafka then drops what it has fetched a
 
 `max.poll.interval.ms` is 45 s, so that the takeover still follows after 60 s with the default timeout. A restart repeats all messages behind an unfinished one.
 
+`benchmarks/consumer_rate.py --model logistic --nodes 1 --shards 8 --slots-per-node 1`, for 12 to 15 s on 3 CPUs of a busy machine:
+
+| Records; erasures a second | Delay of an erasure at p99: 0.8.0; now | Consumer's cores: 0.8.0; now |
+|---|---|---|
+| 10,000; 1,000 | 0.73 s; 0.55 s | 0.14; 0.24 |
+| 1,000; 300 with references, in three runs | 0.86 to 0.98 s; 0.47, 0.54 and 2.99 s | 0.17 to 0.18; 0.21 to 0.23 |
+| 1,000; 1,500 with references | 5.3 s; 2.9 s | 0.48; 0.57 |
+
+The run with 2.99 s is unexplained. In the first row, smaller batches made 122 erasures of the cluster in place of 45. `faults/consumer_kills.py --seconds 120` had no violation in 28 faults.
+
 ## Tests
 
 - `tests/consumer/test_pipeline.py::test_unfinished_search_holds_back_only_the_offset_of_its_partition`

@@ -22,7 +22,7 @@ A record whose encoding has a null is inspected. Infinity is refused in every fi
 
 ## Cost
 
-One search for `null` in each encoded record. A program that sent NaN for a missing weight must send None.
+One search for `null` in each encoded record, and 0.5 microseconds for one that has it. A program that sent NaN for a missing weight must send None.
 
 ## Tests
 

@@ -24,7 +24,7 @@ Counting every attempt's progress was rejected: each retry fills the buffers of 
 
 ## Cost
 
-A slow link still carries two copies.
+A slow link still carries two copies. On loopback, a body of 64 MiB is sent at 1.0 to 2.4 GiB/s, against 0.6 before.
 
 ## Tests
 
