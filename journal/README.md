@@ -259,6 +259,7 @@ No program can decide these cases. Each entry has the argument.
 
 ## Fixed bugs
 
+- [Killed nodes accept an earlier copy of their bucket](bugs/outdated-bucket-copy-is-accepted.md)
 - [A Rust panic in a plug-in ended every predictor](bugs/serving-panic-ends-predictors.md)
 - [Predictors kept a deleted ensemble's weights](bugs/serving-deleted-ensemble-stays-in-memory.md)
 - [A request could make an unpromoted plug-in stop a predictor](bugs/serving-candidate-crashes-predictor.md)

@@ -237,7 +237,9 @@ def test_restore_of_a_lost_cluster_needs_the_archive_that_the_backup_names(start
     for directory in (cluster.data_directory, new_directory):
         result = get_json_output(*arguments, "--nodes", 1, "--data-directory", directory, expected_status=1)
         assert "--skip-archive-check" in result["error"] and not find_canary(directory, "u0")
-    result = run_expunge(*arguments, "--data-directory", cluster.data_directory, "--skip-archive-check")
+    result = run_expunge(
+        *arguments, "--data-directory", cluster.data_directory, "--skip-archive-check", "--original-stopped"
+    )
     assert result.returncode == 0 and "A ledger archive could not be read" in result.stdout
 
     shutil.rmtree(tmp_path / "archive")  # The replacement has claimed a new archive, which the mount covers.

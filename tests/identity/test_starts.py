@@ -242,3 +242,15 @@ async def test_start_reads_nothing_of_the_archives_of_copies(mock_s3):
     mock_s3.intercept_request = lambda request: paths.append(request.path)
     await original.start_cluster()
     assert paths and all("primary" in path for path in paths)
+
+
+async def test_empty_disks_do_not_found_a_cluster_below_the_mount_point_of_their_archive(create_settings, tmp_path):
+    await start_with_erasure(settings := create_settings("abc"))
+    (tmp_path / "archive").rename(tmp_path / "unmounted")
+    (tmp_path / "archive").mkdir()
+    with pytest.raises(UnavailableError, match="is the directory mounted"):
+        await Disks(settings).start_cluster()
+    (tmp_path / "unmounted").replace(tmp_path / "archive")
+    assert await Disks(settings).start_cluster() == {"original"}
+    shutil.rmtree(tmp_path / "archive")
+    assert await Disks(replace(settings, skips_archive_check=True)).start_cluster() == set()

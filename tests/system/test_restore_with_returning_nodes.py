@@ -55,7 +55,7 @@ def back_up_and_lose_majority(nodes):
 
 def test_restore_keeps_the_records_of_a_survivor_that_starts_after_the_command(garage, nodes):
     nodes.cluster_keys += garage.format_config().removeprefix("[cluster]\n")
-    arguments = [*back_up_and_lose_majority(nodes), "--skip-archive-check"]
+    arguments = [*back_up_and_lose_majority(nodes), "--skip-archive-check", "--original-stopped"]
     shutil.rmtree(nodes.directory / "archive")
     command = [sys.executable, "-c", PAUSING_COMMAND, *arguments]
     nodes.launch_nodes("de", "cde")

@@ -1,11 +1,11 @@
 """The default of `[cluster] ledger_archive`."""
 
-import os
 from pathlib import Path
 
 from expunge.cluster.files import create_private_directory
 from expunge.config import ProcessSettings
 from expunge.errors import InvalidInputError
+from expunge.storage.archive.used_directories import get_state_directory
 
 # A temporary cluster creates this in its data directory, so that it leaves nothing behind elsewhere.
 TEMPORARY_ARCHIVE_NAME = "temporary-ledger-archive"
@@ -15,8 +15,7 @@ def get_default_archive_directory(data_directory: Path) -> Path:
     """Return the location for a cluster of `expunge up` that does not set `ledger_archive`."""
     if (data_directory / TEMPORARY_ARCHIVE_NAME).is_dir():
         return data_directory / TEMPORARY_ARCHIVE_NAME
-    state_directory = os.environ.get("XDG_STATE_HOME") or os.path.expanduser("~/.local/state")
-    return Path(state_directory, "expunge", "ledger-archive").absolute()
+    return get_state_directory() / "ledger-archive"
 
 
 def check_archive_location(settings: ProcessSettings) -> None:

@@ -17,7 +17,8 @@ from expunge.services.pauses import PauseDetector
 from expunge.storage.archive.claims import CHECK_PAUSE_SECONDS, READ_TIMEOUT_SECONDS, create_replaced_error, take_over
 from expunge.storage.archive.ledger_archive import LedgerArchive
 from expunge.storage.archive.location import create_claim, describe_other_location
-from expunge.storage.archive.search import ArchiveSearch, check_default_id, find_archive
+from expunge.storage.archive.search import ABSENT_ARCHIVE_MESSAGE, ArchiveSearch, check_default_id, find_archive
+from expunge.storage.archive.used_directories import has_used_archive_directory, record_archive_directory
 from expunge.storage.disk.durability import replace_file
 from expunge.storage.ledger.protocol import create_item
 from expunge.storage.objects.backends import open_prefix_claim
@@ -55,10 +56,12 @@ async def claim_archives(client: ArchiveClient, search: ArchiveSearch, is_at_res
         if stored is None:
             await check_default_id(settings)
             await _check_bucket_unused(settings)
+            await _check_directory_unused(client)
         archives = [await client.open_archive(), *([] if is_first else search.list_last_archives())]
         for archive in archives:
             await archive.write_link()
         await take_over([archive.claims for archive in archives], claim)
+        record_archive_directory(settings)
     except (ClusterReplacedError, IdentityConflictError):
         raise
     except UnavailableError:
@@ -76,6 +79,14 @@ async def _check_bucket_unused(settings: ProcessSettings) -> None:
             raise UnavailableError("the bucket prefix has been in use, and its ledger archive is absent")
 
 
+async def _check_directory_unused(client: ArchiveClient) -> None:
+    """The record follows the creation of the archive, which another controller of this machine may just have made."""
+    settings = client.settings
+    must_exist = has_used_archive_directory(settings) and not settings.skips_archive_check
+    if must_exist and await find_archive(settings, client.configured_record) is None:
+        raise UnavailableError(f"{client.configured_record.location}: {ABSENT_ARCHIVE_MESSAGE}")
+
+
 class ReplacementMonitor:
     """Runs in every controller, because the grantors grant leases without a leader too."""
 
@@ -85,6 +96,7 @@ class ReplacementMonitor:
         self._is_at_rest = is_at_rest
         self._key = f"replaced/{client.settings.cluster_id}"
         self._archive: LedgerArchive | None = None
+        self._is_directory_recorded = False
         # The incarnation does not change once the cluster has left its rest.
         self._is_incarnation_final = False
         # The claim that has replaced the running cluster.
@@ -140,6 +152,9 @@ class ReplacementMonitor:
         self._archive = self._archive or await find_archive(client.settings, client.configured_record)
         if self._archive is None:
             return None
+        if not self._is_directory_recorded:
+            self._is_directory_recorded = True
+            record_archive_directory(client.settings)
         stored = await self._archive.claims.find_replacement(incarnation)
         if self._is_incarnation_final:
             self.replacement, self.unconfirmed_replacement = stored, None

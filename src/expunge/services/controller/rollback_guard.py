@@ -21,6 +21,7 @@ from expunge.recovery.execution import PlanExecutor
 from expunge.recovery.ledger_copies import LedgerCopies
 from expunge.recovery.plan import plan_recovery
 from expunge.services.controller.archive_client import ArchiveClient, RollbackSuspectedError, is_archive_on_chain
+from expunge.services.controller.bucket_move import BucketMoveCheck
 from expunge.services.controller.incarnation import claim_archives
 from expunge.services.controller.object_inventory import collect_inventory
 from expunge.services.controller.version_reservation import VersionReservation, plan_reservation
@@ -57,6 +58,7 @@ class RollbackGuard:
         self._store = store
         self._ledger = ledger
         self.archive_client = ArchiveClient(settings, ledger)
+        self.bucket_move = BucketMoveCheck(settings)
         # The controller clears this once it has seen a leader run.
         self.is_at_rest = True
         # The controller sets this after RollbackSuspectedError. Another leader's commits do not refute a suspicion.
@@ -91,6 +93,7 @@ class RollbackGuard:
         # The evidence includes the whole ledger, so it is collected only if the ends of the chains differ.
         if search.error or not await self._is_state_current(state, search):
             state = await self._recover_cluster(log, leader_id, state, search)
+        await self.bucket_move.check_objects(state)
         await self._prepare_archive(state, search, log.position)
         self.suspects_rollback = False
         self.is_at_rest = self._unreserved_archive is not None

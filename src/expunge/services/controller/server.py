@@ -220,6 +220,7 @@ class Controller:
     def _record_running_leader(self) -> None:
         """Another controller answers or commits within its term, so it has passed the start-up checks."""
         self._guard.is_at_rest, self._refusal = False, None
+        self._guard.bucket_move.record_location()
 
     def _create_leader_id(self) -> bytes:
         return self._leader_prefix + secrets.token_hex(8).encode()
