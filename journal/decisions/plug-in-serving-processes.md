@@ -18,8 +18,8 @@ Predictors and reducers imported every plug-in. Several bugs had that cause: [a 
 
 - **The child has only its parent's sockets.** The predictor checks the lease and pins the version around each call, as it does for a thread.
 - **Each concurrent call has its own socket and thread,** so the load of a version, for which acknowledgments wait, does not queue behind a prediction.
-- **The predictor keeps the weights,** in sealed memory that the child maps. A new child gets them without the store. A voter is then copied once, because keeping its
-  descriptor would cost one for each shard. A version counts as loaded while no child runs, so a crash delays no erasure.
+- **The predictor keeps the weights,** in sealed memory that the child maps. A new child gets them without the store. It gets a copy only of a voter that the limit on
+  open files kept from being shared. A version counts as loaded while no child runs, so a crash delays no erasure.
 - **Sums need only the layout of the weights.** A reducer gets it from a child that ends at once.
 - **The event loop never waits for a child,** because it may hang. Timeouts count ticks of that loop, so a pause of the machine kills no child.
 - **A crash gives 500, and a kill from outside 503.** A client repeats only the second elsewhere.

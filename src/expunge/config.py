@@ -197,7 +197,7 @@ class ServingConfig(Section, frozen=True):
     # Gateways and predictors close a connection that is idle for this long. A load balancer must close it sooner, or
     # it may send a request on a connection that is closing. The default is above Google Cloud's 600 s.
     idle_timeout_seconds: Annotated[float, Meta(ge=1, le=86400)] = 620
-    # Lets a new cluster start with a plug-in that fails `check-model`. It is off because such a model can break P3 and
+    # Lets a plug-in that fails `check-model` be created and promoted. It is off because such a model can break P3 and
     # P5 (journal/decisions/plug-in-determinism.md). Turn it on while developing a plug-in.
     allow_nonconforming_model: bool = False
     # A node's predictors also serve the Open Inference Protocol over gRPC, on `base_port` + 11. It is off because it

@@ -17,7 +17,7 @@ from expunge.config import EnsembleConfig, ModelConfig
 from expunge.models.base import TextsWithFeatures, pack_texts, select_inputs, unpack_texts
 from expunge.models.pins import add_pin
 from expunge.services.plug_ins.serving_messages import decode_inputs, encode_inputs
-from expunge.services.predictor import ensemble_loader, remote_ensembles
+from expunge.services.predictor import ensemble_loader, remote_ensembles, server
 from tests.services.test_predictor_versions import isolate_shared_models  # noqa: F401
 from tests.support.fake_serving import FakeControlPlane, create_config, encode_request, read_response, start_predictor
 from tests.support.model_plugins import ByteModel
@@ -82,6 +82,7 @@ async def test_process_that_ends_is_replaced_without_the_store(tmp_path, monkeyp
     async with start_predictor(tmp_path, create_plug_in_config(tmp_path, aggregation)) as running:
         expected_scores = running.plane.compute_scores(["free money"])
         running.plane.objects.clear()
+        inodes = list_weight_inodes(read_pid(tmp_path))
         for text, expected_status in (("crash", 500), ("kill", 503), ("hang", 500)):
             assert await wait_for_scores(running) == expected_scores
             with monkeypatch.context() as patch:
@@ -89,8 +90,16 @@ async def test_process_that_ends_is_replaced_without_the_store(tmp_path, monkeyp
                     patch.setattr(remote_ensembles, "MIN_SCORING_TIMEOUT_SECONDS", 0.5)
                 assert (await running.predict_texts([text])).status == expected_status
         assert await wait_for_scores(running) == expected_scores
+        assert list_weight_inodes(read_pid(tmp_path)) == inodes != set(), "the new process must get no copies"
         await wait_until(running.predictor.is_serving)
     await wait_until(lambda: not is_running(read_pid(tmp_path)))
+
+
+async def test_new_process_gets_voters_whose_files_are_closed(tmp_path, monkeypatch):
+    monkeypatch.setattr(server, "count_sharing_slots", lambda connection_count: 0)
+    async with start_predictor(tmp_path, create_plug_in_config(tmp_path)) as running:
+        assert (await running.predict_texts(["crash"])).status == 500
+        assert await wait_for_scores(running) == running.plane.compute_scores(["free money"])
 
 
 async def test_panic_fails_only_its_own_request(tmp_path):

@@ -10,7 +10,6 @@ of one version have one fingerprint (P3).
 import asyncio
 import contextlib
 import functools
-import os
 import time
 import weakref
 from collections.abc import Awaitable, Callable, Mapping
@@ -101,7 +100,7 @@ class PlugInHost:
         with contextlib.suppress(PlugInUnavailableError):
             process, _ = self._get_process()
             # After a cancellation, the thread outlasts the caller's `file`.
-            await process.run_in_thread(voter.send_file, process, os.fdopen(os.dup(file.fileno()), "rb"))
+            await process.run_in_thread(voter.send_file, process, voter.open_file())
         return voter
 
     def create_voter_ensemble(self, voters: Mapping[int, RemoteVoter]) -> RemoteVoterEnsemble:

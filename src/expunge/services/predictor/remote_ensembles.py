@@ -5,6 +5,7 @@ new one gets it without a read from the store.
 """
 
 import itertools
+import os
 import weakref
 from collections.abc import Callable, Mapping
 from typing import IO
@@ -28,9 +29,14 @@ class RemoteVoter(MappedWeights):
     def __init__(self, file: IO[bytes]) -> None:
         super().__init__(map_memory_file(file))
         self.id = next(_object_ids)
+        self._file = file
+
+    def open_file(self) -> IO[bytes]:
+        """The loader keeps only the files that predictors share open. Any other voter needs a copy."""
+        return create_memory_file(self) if self._file.closed else os.fdopen(os.dup(self._file.fileno()), "rb")
 
     def send_file(self, process: ServingProcess, file: IO[bytes]) -> None:
-        """This closes `file`. To keep it open would take a descriptor for each voter."""
+        """`file` is a result of `open_file`, and is closed afterwards."""
         with file:
             process.add_object(self, "add_voter", self.id, file=file)
 
@@ -85,6 +91,6 @@ class RemoteVoterEnsemble(RemoteEnsemble):
             return
         for voter in self._voters.values():
             if voter.id not in process.object_ids:
-                voter.send_file(process, create_memory_file(voter))
+                voter.send_file(process, voter.open_file())
         voter_ids = {shard_index: voter.id for shard_index, voter in self._voters.items()}
         process.add_object(self, "add_voter_ensemble", self.id, voter_ids, file=None)
