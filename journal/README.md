@@ -259,6 +259,9 @@ No program can decide these cases. Each entry has the argument.
 
 ## Fixed bugs
 
+- [`15035550143` is stored after `+15035550143` was erased](bugs/ingest-stores-other-spelling-after-erasure.md)
+- [`erase --record-id` has the wrong exit status](bugs/erase-record-wrong-exit-status.md)
+- [Several paths overlook a user's second valid spelling](bugs/erase-other-spelling-not-reported.md)
 - [Killed nodes accept an earlier copy of their bucket](bugs/outdated-bucket-copy-is-accepted.md)
 - [A Rust panic in a plug-in ended every predictor](bugs/serving-panic-ends-predictors.md)
 - [Predictors kept a deleted ensemble's weights](bugs/serving-deleted-ensemble-stays-in-memory.md)

@@ -104,6 +104,8 @@ class IngestRules(Struct, frozen=True):
     label_names: tuple[str, ...] = ()
     default_label_name: str | None = None
     extra_feature_count: int = 0
+    # "+" if phone numbers with that sign may have been stored, and "" for those without.
+    phone_signs: tuple[str, ...] = ()
 
 
 class ErasureBody(Struct, frozen=True, forbid_unknown_fields=True):

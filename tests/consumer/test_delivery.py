@@ -271,12 +271,13 @@ async def test_erasure_is_confirmed_only_by_the_archive(monkeypatch, checks, sta
     assert (client.check_archive.await_count, len(client.requests)) == (len(checks), expected_request_count)
 
 
-async def test_records_under_another_spelling_make_only_their_message_invalid():
-    async def find_damaged_ids(user_ids):
-        return [DamagedId("5.0", 2)] if 5 in user_ids else []
+@pytest.mark.parametrize("fields", [{}, {"record_id": "m1"}])
+async def test_records_under_another_spelling_make_only_their_message_invalid(fields):
+    async def find_damaged_ids(user_ids, records):
+        return [DamagedId("5.0", 2)] if 5 in [*user_ids, *(record["user_id"] for record in records)] else []
 
     client = RecordingClient()
     client.needs_search, client.find_damaged_ids = True, find_damaged_ids
-    results = await deliver_erasures(client, create_payloads(*({"user_id": index} for index in range(9))))
+    results = await deliver_erasures(client, create_payloads(*({"user_id": index} | fields for index in range(9))))
     assert [index for index, status in enumerate(list_statuses(results)) if status == "invalid"] == [5]
     assert ("2 records remain" in results[5].reason, len(client.requests)) == (True, 1)

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from expunge.catalog import create_default_catalog
 from expunge.config import Config, EnsembleConfig
 from expunge.data.objects.checksums import compute_checksum
+from expunge.data.records.ids import normalize_id
 from expunge.data.records.placement import compute_shard_indexes
 from expunge.errors import DamagedIdError, UnavailableError
 from expunge.formats import EPOCH_SHIFT, VERSION_CHECKSUM_KEY, VERSION_KEY, VersionHeader, VersionHistory
@@ -91,7 +92,7 @@ async def create_cluster(tmp_path, monkeypatch):
 
 
 async def list_spellings(search, *user_ids):
-    return [item.user_id for item in await search.find_damaged_ids(user_ids)]
+    return [item.user_id for item in await search.find_uncovered_ids(user_ids)]
 
 
 @pytest.mark.parametrize("user_id", [SIGNED_ID, UNSIGNED_ID, "u1"])
@@ -112,6 +113,17 @@ async def test_other_sign_is_found_whichever_gateway_stored_it(create_cluster, e
     assert await search.needs_search([erased_id])
     assert await list_spellings(search, erased_id) == [other_id]
     assert await list_spellings(search, erased_id, other_id) == []
+    # A receipt needs the erasure of both, and not only a list with both.
+    assert len(await search.find_damaged_ids([erased_id, other_id])) == 1
+
+
+@pytest.mark.parametrize("user_id_type", ["auto", "email"])
+@pytest.mark.parametrize("stored_id", ["νικος.παπας@example.gr", "νικοςπαπασ@example.gr", "ας." * 9 + "α@example.gr"])
+async def test_other_sigma_is_found(create_cluster, user_id_type, stored_id):
+    search = create_cluster(user_id_type, has_checked_ids=True, user_ids=[stored_id]).start_gateway()
+    assert await search.needs_search([erased_id := normalize_id(stored_id.upper(), user_id_type)])
+    assert await list_spellings(search, erased_id) == [stored_id]
+    assert await list_spellings(search, stored_id) == []
 
 
 @pytest.mark.parametrize("damaged_index", [0, 4])

@@ -4,6 +4,7 @@ import asyncio
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, call
 
+import numpy as np
 import pyarrow as pa
 import pytest
 
@@ -23,7 +24,9 @@ async def test_arrow_body_is_bulk_only_if_large(monkeypatch, row_count, expected
     with pa.ipc.new_stream(sink, table.schema) as writer:
         writer.write_table(table)
     leader = SimpleNamespace(call=AsyncMock(side_effect=OverloadedError("refused")))
-    ingestor = Ingestor(SimpleNamespace(ensemble=EnsembleConfig(), leader=leader), AsyncMock())
+    ingestor = Ingestor(
+        SimpleNamespace(ensemble=EnsembleConfig(), leader=leader), AsyncMock(), AsyncMock(return_value=np.empty(0))
+    )
     task = asyncio.create_task(ingestor.process_queues())
     with pytest.raises(OverloadedError):
         await ingestor.ingest_arrow(sink.getvalue().to_pybytes(), AsyncMock())

@@ -3,7 +3,9 @@
 import asyncio
 import json
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
+import numpy as np
 import pyarrow as pa
 import pytest
 
@@ -19,7 +21,7 @@ ROUNDED_IDS = ["1234567890123450000", "1234567890123460000"]
 
 
 def create_ingestor():
-    return Ingestor(SimpleNamespace(ensemble=EnsembleConfig()), record_signs=None)
+    return Ingestor(SimpleNamespace(ensemble=EnsembleConfig()), None, AsyncMock(return_value=np.empty(0)))
 
 
 async def decode_together(decoder, bodies):

@@ -35,6 +35,8 @@ EXAMPLE_BODIES = {
     "preview_erasure": {"user_ids": ["u1"]},
     "search_damaged_ids": {"user_ids": ["u1"]},
     "check_ids": {"user_ids": ["u1"]},
+    "search_erased_spellings": {"user_ids": ["u1"]},
+    "preview_records": {"records": [{"user_id": "u1", "record_id": "r1"}]},
     "get_results": {"user_ids": ["u0"]},
     "predict_scores": {"texts": ["word1"]},
     "infer_model": INFERENCE_BODY,

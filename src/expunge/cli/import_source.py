@@ -7,9 +7,11 @@ import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
+from expunge.cli.erased_spellings import find_erased_rows
 from expunge.cli.record_fields import apply_declared_fields
 from expunge.client.sync_client import Client
 from expunge.data.records.dates import UNSET_DATE_REASON, match_unset_dates
+from expunge.data.records.spellings import ERASED_SPELLING_REASON
 from expunge.files.readers import RecordBlock, RecordMapping, read_blocks
 from expunge.files.readers.blocks import RowErrors
 from expunge.files.readers.files import create_input_checks
@@ -17,6 +19,7 @@ from expunge.files.readers.files import create_input_checks
 
 class ImportSource:
     def __init__(self, client: Client, paths: dict[Path, Path], mapping: RecordMapping) -> None:
+        self._client = client
         self._rules = client.get_ingest_rules()
         self._mapping = mapping
         # File -> the argument under which it was found.
@@ -44,4 +47,8 @@ class ImportSource:
 
     def _check_rows(self, records: pa.Table) -> RowErrors:
         row_indexes = np.flatnonzero(match_unset_dates(records["created_at"]) & self._rules.has_retention)
-        return {int(row_index): ("created_at", UNSET_DATE_REASON) for row_index in row_indexes}
+        errors = dict.fromkeys(row_indexes.tolist(), ("created_at", UNSET_DATE_REASON))
+        if self._mapping.verbatim_ids:
+            return errors
+        row_indexes = find_erased_rows(self._client, records["user_id"], self.ensemble.user_id_type, self._rules)
+        return errors | dict.fromkeys(row_indexes.tolist(), ("user_id", ERASED_SPELLING_REASON))

@@ -4,8 +4,9 @@ from collections.abc import Collection, Sequence
 
 from expunge.api import MAX_ERASURE_IDS
 from expunge.cli.user_lists import UserChunk, UserList
+from expunge.client.bodies import Record
 from expunge.client.sync_client import Client
-from expunge.errors import InvalidInputError, UnavailableError
+from expunge.errors import InvalidInputError, NotFoundError, UnavailableError
 
 COUNT_ADVICE = (
     "Check the list. Then give --count with the number of requests that the list's source states, or confirm at a"
@@ -80,6 +81,15 @@ def find_joined_argument(client: Client, users: UserList) -> str | None:
         unknown_ids = set(sources)
     location = min(map(sources.__getitem__, unknown_ids)).format_location() if unknown_ids else None
     return location and f"{location} could have several fields"
+
+
+def has_known_record(client: Client, records: Sequence[Record], verbatim_ids: bool) -> bool | None:
+    """Return whether one of `records` is stored or erased, or None if they cannot be read."""
+    try:
+        matches = client.preview_records(records, verbatim_ids=verbatim_ids)
+    except (UnavailableError, NotFoundError):  # A gateway of 0.8.0 lacks the route.
+        return None
+    return bool(matches.total_matched_records) or any(matches.is_already_erased)
 
 
 def has_known_user(client: Client, chunks: Sequence[UserChunk]) -> bool | None:

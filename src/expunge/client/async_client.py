@@ -30,13 +30,18 @@ from expunge.client.bodies import (
     ItemEncoder,
     Record,
     RecordChunk,
+    convert_record_keys,
+    convert_user_ids,
     encode_erasure_body,
+    encode_id_body,
     encode_prediction_body,
     encode_receipt_request,
     encode_record,
     encode_record_chunks,
+    encode_search_body,
     encode_user_ids,
     encode_user_request,
+    select_accepted_items,
     split_record_chunk,
 )
 from expunge.client.endpoints import parse_urls
@@ -59,6 +64,7 @@ from expunge.privacy.bodies import (
     DamagedIdList,
     ErasurePreview,
     ErasureReport,
+    IdIndexList,
     ReceiptKey,
     SignedReceipt,
     UserMatches,
@@ -107,8 +113,9 @@ def pair_with_cursors(page: ErasureFeedPage, cursor: str | None) -> Iterator[tup
         yield erasure, page.cursor if count == len(page.erasures) else cursor
 
 
-class _RawUserIds(msgspec.Struct):
+class _RawErasure(msgspec.Struct):
     user_ids: list[msgspec.Raw]
+    records: list[msgspec.Raw]
 
 
 class ErasureView:
@@ -295,9 +302,10 @@ class AsyncClient(AdministrationClient):
         results = decode_reply(reply, ErasureItemResults)
         erasure = await self._observe_erasure(results.erasure) if results.erasure else None
         if erasure and decode_reply(reply, DeferredIdSearch).needs_id_search:
-            items = zip(msgspec.json.decode(body.data, type=_RawUserIds).user_ids, results.user_ids, strict=True)
-            user_ids = [msgspec.json.decode(item) for item, result in items if result.status == "accepted"]
-            await self._check_damaged_spellings(erasure.id, user_ids, base_url)
+            items = msgspec.json.decode(body.data, type=_RawErasure)
+            user_ids = select_accepted_items(items.user_ids, results.user_ids)
+            search_body = encode_search_body(user_ids, select_accepted_items(items.records, results.records))
+            await self._check_damaged_spellings(erasure.id, search_body, base_url)
         return ErasedItems(
             erasure and await erasure.wait_until(wait),
             body.users.merge_results(results.user_ids),
@@ -314,16 +322,17 @@ class AsyncClient(AdministrationClient):
         reply, base_url = await self._submit_erasure(body, wait)
         erasure = await self._observe_erasure(decode_reply(reply, ErasureInfo))
         if decode_reply(reply, DeferredIdSearch).needs_id_search:
-            await self._check_damaged_spellings(erasure.id, msgspec.json.decode(body)["user_ids"], base_url)
+            items = msgspec.json.decode(body, type=_RawErasure)
+            await self._check_damaged_spellings(erasure.id, encode_search_body(items.user_ids, items.records), base_url)
         return await erasure.wait_until(wait)
 
-    async def _check_damaged_spellings(self, erasure_id: str, user_ids: list[str], base_url: str) -> None:
+    async def _check_damaged_spellings(self, erasure_id: str, search_body: bytes, base_url: str) -> None:
         """The search may be slow, so it is a request of its own, which holds no slot of an erasure's submission.
 
         It is not hedged, so it starts at `base_url`, the gateway that has just answered.
         """
         try:
-            damaged_ids = await self._search_damaged_ids(user_ids, base_url)
+            damaged_ids = await self._search_damaged_ids(search_body, base_url)
         except UnavailableError as error:
             raise create_unfinished_search_error(erasure_id, str(error)) from error
         if damaged_ids:
@@ -396,12 +405,25 @@ class AsyncClient(AdministrationClient):
         request = HttpRequest("POST", "/v1/id-checks", encode_user_ids(user_ids, verbatim_ids))
         return decode_reply(await self._gateways.call(request), CanonicalIdList).user_ids
 
-    async def find_damaged_ids(self, user_ids: Sequence[Id]) -> list[DamagedId]:
-        """Return the damaged spellings of `user_ids`, such as `7.0` for `7`, that still have records."""
-        return await self._search_damaged_ids(user_ids)
+    async def find_damaged_ids(self, user_ids: Sequence[Id] = (), records: Sequence[Record] = ()) -> list[DamagedId]:
+        """Return the damaged spellings, such as `7.0` for `7`, under which an erasure of these ids leaves records."""
+        return await self._search_damaged_ids(
+            encode_search_body(convert_user_ids(user_ids), convert_record_keys(records))
+        )
 
-    async def _search_damaged_ids(self, user_ids: Sequence[Id], base_url: str | None = None) -> list[DamagedId]:
-        request = HttpRequest("POST", "/v1/damaged-id-searches", encode_user_ids(user_ids))
+    async def find_erased_spellings(self, user_ids: Sequence[Id]) -> list[int]:
+        """Return the indexes of those of up to 100,000 `user_ids` that are erased only in another spelling."""
+        request = HttpRequest("POST", "/v1/erased-spelling-searches", encode_user_ids(user_ids, verbatim_ids=True))
+        return decode_reply(await self._gateways.call(request), IdIndexList).indexes
+
+    async def preview_records(self, records: Sequence[Record], *, verbatim_ids: bool = False) -> UserMatches:
+        """Like `preview_erasure`, for `records` with `user_id` and `record_id`."""
+        body = encode_id_body({"records": convert_record_keys(records)}, "records", verbatim_ids)
+        reply = await self._gateways.call_long_running(HttpRequest("POST", "/v1/record-previews", body))
+        return decode_reply(reply, UserMatches)
+
+    async def _search_damaged_ids(self, body: bytes, base_url: str | None = None) -> list[DamagedId]:
+        request = HttpRequest("POST", "/v1/damaged-id-searches", body)
         return decode_reply(
             await self._gateways.call_long_running(request, first_url=base_url), DamagedIdList
         ).damaged_ids

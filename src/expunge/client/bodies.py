@@ -5,13 +5,15 @@ import operator
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from datetime import datetime
 from numbers import Integral
-from typing import Any, NamedTuple, SupportsIndex
+from typing import Any, NamedTuple, SupportsIndex, TypeVar
 from uuid import UUID
 
 import msgspec
 
 from expunge.api import MAX_ERASURE_IDS, MAX_INGEST_RECORDS, ItemResult, normalize_reference
 from expunge.errors import InvalidInputError
+
+Item = TypeVar("Item")
 
 INGEST_CHUNK_BYTES = 8 * 1024**2
 
@@ -165,6 +167,11 @@ def convert_record_key(record: Record, index: int) -> dict[str, str]:
     return {name: convert_id(record.get(name), f"records[{index}].{name}") for name in ("user_id", "record_id")}
 
 
+def convert_record_keys(records: Iterable[Record]) -> list[dict[str, str]]:
+    check_collection(records, "records")
+    return [convert_record_key(record, index) for index, record in enumerate(records)]
+
+
 def encode_erasure_body(
     user_ids: Iterable[Id],
     records: Iterable[Record],
@@ -173,9 +180,7 @@ def encode_erasure_body(
     reference: str | None = None,
 ) -> bytes:
     ids = convert_user_ids(user_ids)
-    check_collection(records, "records")
-    keys = [convert_record_key(record, index) for index, record in enumerate(records)]
-    return _encode_erasure_lists(ids, keys, verbatim_ids, requested_at, reference)
+    return _encode_erasure_lists(ids, convert_record_keys(records), verbatim_ids, requested_at, reference)
 
 
 class ErasureItemBody:
@@ -193,6 +198,15 @@ class ErasureItemBody:
         self.records = ItemEncoder(lambda item, index: encode_json(convert_record_key(item, index), "records"))
         ids, keys = self.users.encode_items(user_ids, "user_ids"), self.records.encode_items(records, "records")
         self.data = _encode_erasure_lists(ids, keys, verbatim_ids, requested_at, reference)
+
+
+def encode_search_body(user_ids: Sequence[object], keys: Sequence[object]) -> bytes:
+    """The items are converted or encoded. A gateway of 0.8.0 refuses `records`, even an empty list."""
+    return encode_id_body({"user_ids": user_ids} | ({"records": keys} if keys else {}), "user_ids or records", False)
+
+
+def select_accepted_items(items: Sequence[Item], results: Sequence[ItemResult]) -> list[Item]:
+    return [item for item, result in zip(items, results, strict=True) if result.status == "accepted"]
 
 
 def _encode_erasure_lists(

@@ -262,6 +262,8 @@ class Client:
     get_ingest_rules = create_blocking_method(AsyncClient.get_ingest_rules)
     normalize_user_ids = create_blocking_method(AsyncClient.normalize_user_ids)
     find_damaged_ids = create_blocking_method(AsyncClient.find_damaged_ids)
+    preview_records = create_blocking_method(AsyncClient.preview_records)
+    find_erased_spellings = create_blocking_method(AsyncClient.find_erased_spellings)
     get_receipt = create_blocking_method(AsyncClient.get_receipt)
     get_user_receipts = create_blocking_method(AsyncClient.get_user_receipts)
     get_receipt_key = create_blocking_method(AsyncClient.get_receipt_key)

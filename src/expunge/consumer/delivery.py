@@ -14,6 +14,7 @@ import msgspec
 from msgspec import Raw
 
 from expunge.api import ACCEPTED_ITEM, ItemResult
+from expunge.client.bodies import select_accepted_items
 from expunge.consumer.archive_watcher import ArchiveWatcher
 from expunge.consumer.client import ConsumerClient
 from expunge.consumer.messages import Erasure, Payload, decode_erasure, decode_record
@@ -89,8 +90,8 @@ class ErasureDelivery(Delivery):
         super().__init__(dict.fromkeys(erasures, ACCEPTED_ITEM))
         self._sender, self._erasures = sender, erasures
         self._queued_erasure_ids: list[str] = []
-        # For each message that needs a search for damaged ids: the id of its erasure, and its accepted users.
-        self._searches: dict[int, tuple[str, list[Raw]]] = {}
+        # For each message that needs a search for damaged ids: the id of its erasure, and its accepted items.
+        self._searches: dict[int, tuple[str, list[Raw], list[Raw]]] = {}
 
     async def submit_messages(self) -> None:
         self._queued_erasure_ids, self._searches = [], {}
@@ -118,16 +119,19 @@ class ErasureDelivery(Delivery):
         all_user_results, all_record_results, results = iter(reply.user_ids), iter(reply.records), []
         for index, erasure in zip(indexes, group, strict=True):
             user_results = list(islice(all_user_results, len(erasure.user_ids)))
-            results.append(_merge_results([*user_results, *islice(all_record_results, len(erasure.records))]))
+            record_results = list(islice(all_record_results, len(erasure.records)))
+            results.append(_merge_results([*user_results, *record_results]))
             if reply.erasure and needs_search:
-                items = zip(erasure.user_ids, user_results, strict=True)
-                if user_ids := [user_id for user_id, result in items if result.status == "accepted"]:
-                    self._searches[index] = reply.erasure.id, user_ids
+                user_ids = select_accepted_items(erasure.user_ids, user_results)
+                records = select_accepted_items(erasure.records, record_results)
+                if user_ids or records:
+                    self._searches[index] = reply.erasure.id, user_ids, records
         return results
 
     async def _search_damaged_ids(self, indexes: list[int]) -> list[ItemResult]:
         user_ids = [msgspec.json.decode(user_id) for index in indexes for user_id in self._searches[index][1]]
-        if damaged_ids := await self._sender.client.find_damaged_ids(user_ids):
+        records = [msgspec.json.decode(record) for index in indexes for record in self._searches[index][2]]
+        if damaged_ids := await self._sender.client.find_damaged_ids(user_ids, records):
             record_count = sum(item.record_count for item in damaged_ids)
             raise DamagedIdError.from_record_count(self._searches[indexes[0]][0], record_count)
         return [ACCEPTED_ITEM] * len(indexes)

@@ -5,6 +5,7 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
+from expunge.api import RecordKey
 from expunge.catalog import DEFAULT_ENSEMBLE_NAME
 from expunge.formats import ErasureState
 
@@ -120,6 +121,22 @@ class UserIdList(StrictBody, frozen=True):
     verbatim_ids: bool | None = None
 
 
+class TargetList(StrictBody, frozen=True):
+    user_ids: list[str | int] = []
+    records: list[RecordKey] = []
+    verbatim_ids: bool | None = None
+
+
+class RecordKeyList(StrictBody, frozen=True):
+    records: list[RecordKey]
+    verbatim_ids: bool | None = None
+
+
+class IdIndexList(Struct, frozen=True):
+    # Into the request's `user_ids`.
+    indexes: list[int]
+
+
 class CanonicalIdList(Struct, frozen=True):
     # In the order of the request's `user_ids`. None where an erasure would refuse the id.
     user_ids: list[str | None]
@@ -168,7 +185,7 @@ class UserMatches(Struct, frozen=True):
     """The lists are in the order of the request's `user_ids`."""
 
     matched_records: list[int]
-    # An earlier erasure removed the whole user.
+    # An earlier erasure removed the whole user or, in a preview of records, that record.
     is_already_erased: list[bool]
     # Two spellings of one id count once.
     total_matched_records: int

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from rich.progress import Progress
 
 from expunge.cli.connection import DEFAULT_CONNECTION, ConnectionOptions, open_ensemble_client
+from expunge.cli.erased_spellings import find_erased_rows
 from expunge.cli.output import create_progress, format_table, print_result
 from expunge.cli.user_results import MAX_LISTED_IDS
 from expunge.client.sync_client import Client
@@ -25,6 +26,7 @@ ROUNDING_REASON = "has only zeros after digit 15 or is spelled like a double, as
 RESPELLING_REASON = "is an e-mail address or a UUID that is not in lower case, or is not in NFC"
 MISMATCH_REASON = "does not match user_id_pattern"
 LOST_SIGN_REASON = "is also stored with a leading +, which a spreadsheet drops"
+ERASED_REASON = "has been erased with the other sign, or with another Greek sigma"
 
 
 class StoredId(Struct, frozen=True):
@@ -57,7 +59,7 @@ def find_irregular_ids(users: pa.Table, id_type: IdType, pattern: str | None) ->
 
 
 def search_shards(client: Client, progress: Progress) -> list[StoredId]:
-    ensemble, pattern = client.get_specification().ensemble, client.get_ingest_rules().user_id_pattern
+    ensemble, rules = client.get_specification().ensemble, client.get_ingest_rules()
 
     def read_shards(shard_indexes: Sequence[int]) -> Iterable[pa.Table]:
         shards = map_in_threads(partial(read_user_ids, client), shard_indexes, DOWNLOAD_THREAD_COUNT)
@@ -65,7 +67,9 @@ def search_shards(client: Client, progress: Progress) -> list[StoredId]:
 
     items, signed_chunks, unsigned_shard_indexes = [], [], []
     for shard_index, users in enumerate(read_shards(range(ensemble.shard_count))):
-        items += find_irregular_ids(users, ensemble.user_id_type, pattern)
+        items += find_irregular_ids(users, ensemble.user_id_type, rules.user_id_pattern)
+        erased_rows = find_erased_rows(client, users["values"], ensemble.user_id_type, rules)
+        items += list_stored_ids(users.take(erased_rows), ERASED_REASON)
         signed_chunks += users["values"].filter(match_phone_numbers(users["values"], "+")).chunks
         if pc.any(match_phone_numbers(users["values"], "")).as_py():
             unsigned_shard_indexes.append(shard_index)

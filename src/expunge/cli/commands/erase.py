@@ -24,6 +24,7 @@ from expunge.cli.list_checks import (
     check_embedded_ids,
     find_joined_argument,
     find_skipped_user,
+    has_known_record,
     has_known_user,
     normalize_chunks,
 )
@@ -41,8 +42,9 @@ from expunge.cli.user_results import (
     summarize_preview,
     write_results,
 )
+from expunge.client.bodies import Record
 from expunge.client.sync_client import Client, Erasure
-from expunge.errors import InvalidInputError
+from expunge.errors import DamagedIdError, InvalidInputError
 from expunge.formats import ERASURE_STATES, ErasureState
 from expunge.privacy.bodies import DamagedId
 
@@ -57,15 +59,17 @@ NO_MATCH_EXIT_STATUS = 3
 def submit_erasures(
     client: Client,
     chunks: Sequence[UserChunk],
-    record_ids: Sequence[str],
+    records: Sequence[Record],
     requested_at: datetime | None = None,
     reference: str | None = None,
 ) -> list[Erasure]:
     """Make every chunk durable before any is awaited, so that their deadlines run together and retraining is shared."""
     erase = functools.partial(client.erase, wait="queued", requested_at=requested_at, reference=reference)
-    if record_ids:
-        records = [{"user_id": chunks[0].user_ids[0], "record_id": record_id} for record_id in record_ids]
-        return [erase(records=records, verbatim_ids=chunks[0].verbatim_ids)]
+    if records:
+        try:
+            return [erase(records=records, verbatim_ids=chunks[0].verbatim_ids)]
+        except DamagedIdError:  # The ids are valid, and `run_erase` lists the spellings.
+            return [erase(records=records, verbatim_ids=True)]
     erasures: list[Erasure] = []
     for chunk in chunks:
         with chunk.locate_errors(f"{len(erasures)} earlier part(s) of the list are being erased" if erasures else ""):
@@ -129,6 +133,12 @@ def format_erasures(erasures: Sequence[ErasureInfo], id_count: int) -> str:
         lines.append(NO_MATCH_ADVICE)
     lines.append("`expunge receipt ERASURE_ID` or `expunge receipt --user-id USER_ID` issues a signed receipt.")
     return "\n".join(lines)
+
+
+def search_damaged_ids(client: Client, chunks: Sequence[UserChunk], records: Sequence[Record]) -> list[DamagedId]:
+    damaged_ids = [item for chunk in chunks for item in client.find_damaged_ids(chunk.user_ids)]
+    # Only a user with such a spelling needs the search for records, which a gateway of 0.8.0 refuses.
+    return client.find_damaged_ids(records=records) if damaged_ids and records else damaged_ids
 
 
 def format_damaged_ids(damaged_ids: Sequence[DamagedId]) -> str:
@@ -215,6 +225,7 @@ def run_erase(
     chunks, id_count = users.chunks, users.id_count
     if record_id and (id_count > 1 or dry_run or results):
         raise InvalidInputError("--record-id needs exactly one user id, and takes neither --dry-run nor --results")
+    records = [{"user_id": chunks[0].user_ids[0], "record_id": item} for item in record_id]
     if results and wait == "acknowledged" and not dry_run:
         raise InvalidInputError("--results needs --wait retrained or purged, because retraining counts the records")
     if results and any(results.resolve() == path.resolve() for path in file):
@@ -239,16 +250,17 @@ def run_erase(
             if ambiguity or file or id_count > 1 or is_local_cluster_overridden(connection):
                 question = f"Permanently erase {action} from {target}?"
                 confirm_erasure(question, ambiguity, has_consumed_stdin=Path("-") in file, is_forced=yes)
-            if wait == "acknowledged":  # Only the retrain counts the records.
+            if records:
+                # After the erasure, its own tombstones would pass for those of an earlier one.
+                has_match = has_known_record(client, records, file_options.verbatim_ids)
+            elif wait == "acknowledged":  # Only the retrain counts the records.
                 has_match = has_known_user(client, chunks)
             print(f"Erasing {action} from {target}.", file=sys.stderr)
-            erasures = submit_erasures(client, chunks, record_id, request_time, reference)
+            erasures = submit_erasures(client, chunks, records, request_time, reference)
             wait_for_erasures(erasures, wait)
             infos = [erasure.info for erasure in erasures]
-            if wait != "acknowledged" and record_id:
-                has_match = infos[0].matched_records != 0 or client.preview_erasure(
-                    chunks[0].user_ids, verbatim_ids=True
-                ).is_already_erased == [True]
+            if records:
+                has_match = bool(infos[0].matched_records) or has_match
             elif wait != "acknowledged":
                 has_match = find_any_match(client, chunks, infos)
             summary = merge_erasures(infos) | {"has_match": has_match}
@@ -258,8 +270,7 @@ def run_erase(
         if results_path:
             write_results(results_path, remove_repeated_users(user_results, canonical_ids))
             text += f"\nWrote the result of each id to {results}."
-        searched_chunks = () if record_id or file_options.verbatim_ids else chunks
-        damaged_ids = [item for chunk in searched_chunks for item in client.find_damaged_ids(chunk.user_ids)]
+        damaged_ids = [] if file_options.verbatim_ids else search_damaged_ids(client, chunks, records)
     lines = [text, f"Cluster: {target}", *([format_damaged_ids(damaged_ids)] if damaged_ids else [])]
     print_result(summary | {"cluster": target, "damaged_ids": damaged_ids}, "\n".join(lines), json)
     if damaged_ids and not dry_run:

@@ -1,8 +1,10 @@
 """The ids that a damaged spelling may stand for. They serve only to report records, never to store or erase any."""
 
+import operator
 import re
 from collections.abc import Iterator
 from contextlib import suppress
+from itertools import islice, product
 
 from expunge.config import IdType
 from expunge.data.records.ids import INVISIBLE, PHONE_DIGITS_PATTERN, SPACES, find_id_error, normalize_id
@@ -30,12 +32,31 @@ _INVISIBLE_CHARACTER = re.compile(f"[{INVISIBLE}]")
 _SPACE = re.compile(f"[{SPACES}]")
 # Each candidate is shorter than its source, but nested damage has many orders of repair.
 _MAX_CANDIDATE_COUNT = 100
+_SIGMA = re.compile("[σς]")
+_WORD_END_SIGMA = re.compile(r"σ(?![^\W\d_])")
+# All spellings of an address with six sigmas.
+_MAX_SIGMA_SPELLING_COUNT = 64
 
 
 def toggle_sign(text: str) -> str | None:
     """Return the phone number `text` with a + if it has none, and without it otherwise. None: it is no such number."""
     match = _PHONE_NUMBER.fullmatch(text)
     return None if match is None else match[2] if match[1] else f"+{text}"
+
+
+def list_sigma_spellings(text: str) -> list[str]:
+    """Return the other canonical ids that equal the address `text` in upper case, where Greek has only one sigma."""
+    if "@" not in text or not _SIGMA.search(text):
+        return []
+    parts = _SIGMA.split(text)
+    all_sigmas = islice(product("σς", repeat=len(parts) - 1), _MAX_SIGMA_SPELLING_COUNT)
+    spellings = ("".join(map(operator.add, parts, (*sigmas, ""))) for sigmas in all_sigmas)
+    # People write the final sigma at the end of each word, and `str.lower` not before a dot.
+    usual_spellings = (
+        _WORD_END_SIGMA.sub("ς", text.replace("ς", "σ")),
+        text.replace("ς", "Σ").replace("σ", "Σ").lower(),
+    )
+    return list({*spellings, *usual_spellings} - {text})
 
 
 def list_intended_ids(text: str, id_type: IdType) -> set[str]:

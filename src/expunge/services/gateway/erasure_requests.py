@@ -44,10 +44,6 @@ class ErasureTargets:
     requested_by: str | None = None
     reference: str | None = None
 
-    def list_searched_ids(self) -> list[str]:
-        """Return the whole users, whose damaged spellings must have no records."""
-        return [] if self.is_verbatim else self.user_ids[: self.record_ids.count(None)]
-
 
 def check_id_count(id_count: int) -> None:
     if not 0 < id_count <= MAX_ERASURE_IDS:

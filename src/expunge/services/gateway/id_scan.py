@@ -112,6 +112,9 @@ class IdScan:
             await (await self._open_store()).compare_and_write({}, {SIGN_KEYS[sign]: b"1" for sign in signs})
             self._written_signs.update((epoch, sign) for sign in signs)
 
+    def get_written_signs(self) -> set[str]:
+        return {sign for _, sign in self._written_signs}
+
     async def read_signs(self) -> StoredSigns:
         """Return the current epoch, and at least the signs of all phone numbers that were stored before this call."""
         return await self._reads.submit_item(None, 1)

@@ -27,6 +27,7 @@ from expunge.data.records.schema import (
     UndeclaredFieldError,
     concatenate_records,
 )
+from expunge.data.records.spellings import ERASED_SPELLING_REASON
 from expunge.errors import AttemptClosedError, DiskFullError, ExpungeError, OverloadedError, UnavailableError
 from expunge.formats import BATCH_GROUP, EPOCH_SHIFT, BatchObject, create_object_key
 from expunge.protocol import CommitBatch, GetClusterStatus, IngestAttempt, OpenIngest
@@ -68,9 +69,13 @@ class StoredTable(NamedTuple):
 
 class Ingestor:
     def __init__(
-        self, context: GatewayContext, record_signs: Callable[[pa.ChunkedArray, int], Awaitable[None]]
+        self,
+        context: GatewayContext,
+        record_signs: Callable[[pa.ChunkedArray, int], Awaitable[None]],
+        find_refused_rows: Callable[[pa.Table, bytes, bool], Awaitable[np.ndarray]],
     ) -> None:
-        """`record_signs` is the method of IdScan."""
+        """`record_signs` is the method of IdScan, and `find_refused_rows` that of ErasedSpellingCheck."""
+        self._find_refused_rows = find_refused_rows
         self._context = context
         self._record_signs = record_signs
         self.queue = GroupQueue(self._ingest_tables, GROUP_BYTES, MAX_QUEUED_BYTES)
@@ -120,9 +125,15 @@ class Ingestor:
         rows = np.flatnonzero(match_unset_dates(table["created_at"]))
         return rows if len(rows) and await self.fetch_has_retention() else rows[:0]
 
-    async def _check_unset_dates(self, table: pa.Table) -> None:
-        if len(rows := await self._find_unset_dates(table)):
-            raise InvalidRecordError(int(rows[0]), "created_at", UNSET_DATE_REASON)
+    async def _find_refusals(self, table: pa.Table, body: bytes, is_arrow: bool) -> dict[int, tuple[str, str]]:
+        """Return the field and the reason for each row of the validated `table` that the cluster's state forbids."""
+        date_rows, id_rows = await self._find_unset_dates(table), await self._find_refused_rows(table, body, is_arrow)
+        refusals = dict.fromkeys(date_rows.tolist(), ("created_at", UNSET_DATE_REASON))
+        return refusals | dict.fromkeys(id_rows.tolist(), ("user_id", ERASED_SPELLING_REASON))
+
+    async def _check_records(self, table: pa.Table, body: bytes, is_arrow: bool) -> None:
+        if refusals := await self._find_refusals(table, body, is_arrow):
+            raise InvalidRecordError(min(refusals), *refusals[min(refusals)])
 
     async def ingest_json(self, body: bytes) -> IngestResult:
         if len(body) < MIN_THREAD_BYTES:
@@ -131,7 +142,7 @@ class Ingestor:
             table = await self._decode_records(
                 lambda: asyncio.to_thread(decode_json_records, body, self._declared_fields)
             )
-        await self._check_unset_dates(table)
+        await self._check_records(table, body, is_arrow=False)
         return (await self.queue.submit_item(table, len(body) + REQUEST_OVERHEAD_BYTES)).result
 
     async def ingest_arrow(self, body: bytes, reserve_bytes: Callable[[int], Awaitable[object]]) -> IngestResult:
@@ -150,7 +161,7 @@ class Ingestor:
             return await asyncio.to_thread(stream.decode_records)
 
         table = await self._decode_records(decode_body)
-        await self._check_unset_dates(table)
+        await self._check_records(table, body, is_arrow=True)
         if decoded_bytes < MIN_BULK_BYTES:
             return (await self.queue.submit_item(table, table.nbytes + REQUEST_OVERHEAD_BYTES)).result
         with contextlib.suppress(DiskFullError):
@@ -180,8 +191,9 @@ class Ingestor:
         item_count = table.num_rows + len(errors)
         # The index in the request of each row of `table`.
         indexes = np.delete(np.arange(item_count), list(errors))
-        if len(rows := await self._find_unset_dates(table)):
-            errors |= dict.fromkeys(indexes[rows].tolist(), InvalidRecordError(0, "created_at", UNSET_DATE_REASON))
+        if refusals := await self._find_refusals(table, body, is_arrow):
+            errors |= {int(indexes[row]): InvalidRecordError(0, *refusal) for row, refusal in refusals.items()}
+            rows = np.array(list(refusals))
             table, indexes = table.take(np.delete(np.arange(table.num_rows), rows)), np.delete(indexes, rows)
         stored = await self.queue.submit_item(table, table.nbytes + REQUEST_OVERHEAD_BYTES)
         items = create_item_results(item_count, errors)

@@ -30,9 +30,12 @@ from expunge.privacy.bodies import (
     DamagedIdList,
     ErasurePreview,
     ErasureReport,
+    IdIndexList,
     ReceiptKey,
     ReceiptRequest,
+    RecordKeyList,
     SignedReceipt,
+    TargetList,
     UserIdList,
     UserMatches,
     UserReceipts,
@@ -42,7 +45,12 @@ from expunge.privacy.reports import create_report
 from expunge.privacy.signing import describe_public_keys
 from expunge.services.gateway.context import GatewayContext
 from expunge.services.gateway.damaged_ids import DamagedIdSearch
-from expunge.services.gateway.erasure_requests import list_canonical_ids, normalize_targets, normalize_user_ids
+from expunge.services.gateway.erasure_requests import (
+    ErasureTargets,
+    list_canonical_ids,
+    normalize_targets,
+    normalize_user_ids,
+)
 from expunge.services.gateway.http import (
     Endpoint,
     create_arrow_response,
@@ -113,7 +121,17 @@ class PrivacyRoutes:
                 "/v1/damaged-id-searches",
                 "erase",
                 self.search_damaged_ids,
-                Contract(DamagedIdList, [UserIdList]),
+                Contract(DamagedIdList, [TargetList]),
+            ),
+            Endpoint(
+                "POST", "/v1/record-previews", "erase", self.preview_records, Contract(UserMatches, [RecordKeyList])
+            ),
+            Endpoint(
+                "POST",
+                "/v1/erased-spelling-searches",
+                "ingest",
+                self.search_erased_spellings,
+                Contract(IdIndexList, [UserIdList]),
             ),
             Endpoint("POST", "/v1/id-checks", "erase", self.check_ids, Contract(CanonicalIdList, [UserIdList])),
             Endpoint("GET", "/v1/erasure-report", "erase", self.get_report, Contract(ErasureReport, query=ReportQuery)),
@@ -197,8 +215,22 @@ class PrivacyRoutes:
 
     async def search_damaged_ids(self, request: Request) -> Response:
         """List the damaged spellings of these ids, such as `7.0` for `7`, that still have records."""
-        damaged_ids = await self._search.find_damaged_ids(await self._read_user_ids(request))
+        body = await asyncio.to_thread(decode_body, await read_body(request, api.MAX_JSON_BODY_BYTES), TargetList)
+        targets = await self._normalize_target_list(body)
+        damaged_ids = await self._search.find_uncovered_ids(targets.user_ids, targets.record_ids)
         return create_json_response(DamagedIdList(damaged_ids))
+
+    async def search_erased_spellings(self, request: Request) -> Response:
+        """List the ids that ingest refuses because their other spelling is erased. It reads no record."""
+        user_ids = pa.array(await self._read_user_ids(request), pa.large_string())
+        return create_json_response(IdIndexList((await self._search.erased_spellings.find_rows(user_ids)).tolist()))
+
+    async def preview_records(self, request: Request) -> Response:
+        """Count the stored records with each of these ids. It erases nothing."""
+        body = await asyncio.to_thread(decode_body, await read_body(request, api.MAX_JSON_BODY_BYTES), RecordKeyList)
+        targets = await self._normalize_target_list(TargetList([], body.records, body.verbatim_ids))
+        record_ids = list(filter(None, targets.record_ids))
+        return create_json_response(await self._previews.preview_records(targets.user_ids, record_ids))
 
     async def get_results(self, request: Request) -> Response:
         """Count the records that a retrained erasure removed of each of its users."""
@@ -264,8 +296,11 @@ class PrivacyRoutes:
         return await asyncio.to_thread(decode_body, await read_body(request, api.MAX_JSON_BODY_BYTES), UserIdList)
 
     async def _normalize_id_list(self, id_list: UserIdList) -> list[str]:
-        body = api.ErasureBody(tuple(id_list.user_ids), verbatim_ids=id_list.verbatim_ids)
-        return (await asyncio.to_thread(normalize_targets, body, self._context.ensemble, 0)).user_ids
+        return (await self._normalize_target_list(TargetList(id_list.user_ids, [], id_list.verbatim_ids))).user_ids
+
+    async def _normalize_target_list(self, targets: TargetList) -> ErasureTargets:
+        body = api.ErasureBody(tuple(targets.user_ids), tuple(targets.records), targets.verbatim_ids)
+        return await asyncio.to_thread(normalize_targets, body, self._context.ensemble, 0)
 
     def _normalize_user_id(self, user_id: str | int, verbatim_ids: bool | None) -> str:
         return normalize_user_ids([user_id], self._context.ensemble, "user_id", bool(verbatim_ids))[0]

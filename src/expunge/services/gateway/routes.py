@@ -135,7 +135,9 @@ class CoreRoutes:
     def __init__(self, context: GatewayContext) -> None:
         self._context = context
         self.damaged_ids = DamagedIdSearch(context)
-        self.ingestor = Ingestor(context, self.damaged_ids.scan.record_signs)
+        self.ingestor = Ingestor(
+            context, self.damaged_ids.scan.record_signs, self.damaged_ids.erased_spellings.find_refused_rows
+        )
         self._ingest_budget = IngestBudget(context.settings.memory_bytes)
         self.erasures = ErasureService(context)
         self.shards = ShardService(context)
@@ -241,7 +243,7 @@ class CoreRoutes:
         if _PREFERRED_ASYNC.search(preferences):
             match = _PREFERRED_WAIT.search(preferences)
             timeout_seconds = int(match[1]) if match else 0
-        user_ids = targets.list_searched_ids()
+        user_ids, record_ids = ([], []) if targets.is_verbatim else (targets.user_ids, targets.record_ids)
         # Its answer does not depend on the erasure, so its read of the metadata store need not follow the erasure.
         search_check = asyncio.create_task(self.damaged_ids.needs_search(user_ids))
         try:
@@ -255,7 +257,7 @@ class CoreRoutes:
             reply = asdict(reply) | asdict(api.DeferredIdSearch(needs_id_search=True))
         elif needs_search:
             reply_time = math.inf if timeout_seconds is None else received_time + ASYNC_REPLY_SECONDS
-            await self.damaged_ids.check_erasure(status.id, user_ids, reply_time - time.monotonic())
+            await self.damaged_ids.check_erasure(status.id, user_ids, reply_time - time.monotonic(), record_ids)
         response = create_json_response(reply, 202 if info.state == "queued" else 200)
         response.headers["Location"] = f"/v1/erasures/{info.id}"
         return response
@@ -310,6 +312,7 @@ class CoreRoutes:
             fields.label_names,
             fields.default_label_name,
             fields.extra_feature_count,
+            tuple(sorted(await self.damaged_ids.erased_spellings.fetch_signs())),
         )
         return create_json_response(rules)
 

@@ -118,6 +118,26 @@ class UserReader:
         head = await self._context.leader.call(GetLedgerHead())
         return users.create_matches(counts, await self._context.tombstones.load_index(head), head.sequence)
 
+    async def preview_records(self, user_ids: Sequence[str], record_ids: Sequence[str]) -> UserMatches:
+        """Like `preview_erasure`, for the erasure of single records. It takes canonical ids."""
+        context = self._context
+        users = await asyncio.to_thread(hash_users, user_ids, context, await context.fetch_ensemble())
+        counts = dict.fromkeys(keys := list(zip(users.request_indexes.tolist(), record_ids, strict=True)), 0)
+        user_index, record_column = create_sorted_index(users.hashes), pa.array(record_ids, pa.large_string())
+
+        def count_records(reader: ShardReader, shard_index: int) -> None:
+            for table in iterate_user_records(reader, users.hashes[users.shard_indexes == shard_index], ["record_id"]):
+                user_indexes = user_index.find_positions(get_hashes(table["user_hash"])).tolist()
+                for key in filter(counts.__contains__, zip(user_indexes, table["record_id"].to_pylist(), strict=True)):
+                    counts[key] += 1
+
+        await self.read_shards(users.ensemble, np.unique(users.shard_indexes).tolist(), count_records)
+        head = await context.leader.call(GetLedgerHead())
+        tombstones = await context.tombstones.load_index(head)
+        matches = tombstones.match_records(users.hashes[users.request_indexes], record_column, head.sequence)
+        is_erased = ~matches.create_remaining_mask(len(keys))
+        return UserMatches([counts[key] for key in keys], is_erased.tolist(), sum(counts.values()))
+
     async def read_records(self, users: HashedUsers, columns: Sequence[str]) -> list[pa.Table]:
         """Return `columns` of the remaining records of `users`."""
         tables: list[pa.Table] = []
