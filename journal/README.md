@@ -259,6 +259,10 @@ No program can decide these cases. Each entry has the argument.
 
 ## Fixed bugs
 
+- [`score` writes ids such as `=1+1` unescaped into CSV](bugs/score-writes-formulas.md)
+- [Inactive rows, and a dump's deleted authors, are imported](bugs/import-stores-inactive-rows-and-deleted-authors.md)
+- [An export with two lengths of `features` does not import](bugs/import-export-with-two-vector-lengths.md)
+- [Two messages about files omit the cause](bugs/files-messages-omit-the-cause.md)
 - [`15035550143` is stored after `+15035550143` was erased](bugs/ingest-stores-other-spelling-after-erasure.md)
 - [`erase --record-id` has the wrong exit status](bugs/erase-record-wrong-exit-status.md)
 - [Several paths overlook a user's second valid spelling](bugs/erase-other-spelling-not-reported.md)

@@ -18,7 +18,8 @@ from expunge.cli.commands import import_records
 from expunge.cli.commands.export import write_user_records
 from expunge.cli.main import run_command
 from expunge.config import EnsembleConfig, TrainingSpecification
-from expunge.data.records.schema import validate_records
+from expunge.data.records.arrow_records import decode_arrow_records, encode_arrow_records
+from expunge.data.records.schema import RecordChecks, validate_records
 from expunge.errors import UnavailableError
 from expunge.files.synthetic import SyntheticData
 
@@ -274,3 +275,32 @@ def test_requests_merge_small_tables_and_split_large_ones(client: RecordingClien
     assert 8 <= len(results) <= 16
     assert max(table.nbytes for table in client.tables) <= 50_000
     assert pa.concat_tables(client.tables).sort_by("record_id").equals(records.sort_by("record_id"))
+
+
+@pytest.mark.parametrize("has_retention", [False, True])
+def test_undated_records_under_retention_get_a_warning(client, capsys, has_retention):
+    client.rules = IngestRules(None, has_retention)
+    assert run_command(["import", "valid.csv"]) == 0
+    assert ("never expire" in capsys.readouterr().out) == has_retention
+
+
+def test_placeholder_of_a_deleted_author_is_refused(client, capsys):
+    Path("dump.csv").write_text(f"{HEADER}ann,hello,0\n[deleted],hello,0\n")
+    assert run_command(["import", "dump.csv"]) == 1
+    assert "line 3, field user_id: the id is a tool's marker" in capsys.readouterr().err
+
+
+@pytest.mark.parametrize("name", ["export.parquet", "export.csv", "export.jsonl"])
+def test_export_with_two_vector_lengths_imports_whole(client, name):
+    fields = EnsembleConfig(label_names=("spam",), extra_feature_count=3)
+    client.rules = IngestRules(None, False, fields.label_names, None, fields.extra_feature_count)
+    vectors = [[1.0, 2.0], None, [1.0, 2.0, 3.0]]
+    table = pa.table({"user_id": ["u1"] * 3, "text": list("abc"), "labels": ['{"spam":1}'] * 3, "features": vectors})
+    records = validate_records(table, fields, checks=RecordChecks(is_export=True))
+    write_user_records(records, Path(name), Path(name).suffix)
+    assert run_command(["import", name]) == 0
+    (sent_table,) = client.tables
+    assert decode_arrow_records(bytes(encode_arrow_records(sent_table)), fields)["features"].to_pylist() == vectors
+    # One other length shows a cluster with the wrong setting.
+    write_user_records(records[:2], Path(name), Path(name).suffix)
+    assert run_command(["import", name]) == 1

@@ -4,6 +4,8 @@ import io
 import sys
 from pathlib import Path
 
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from expunge.errors import InvalidInputError
@@ -90,3 +92,10 @@ def test_legacy_encoding_does_not_apply_to_utf8(tmp_path, monkeypatch, is_standa
     assert read_ids("cp1252") == read_ids("utf-8-sig") == ["josé@example.org"]
     with pytest.raises(InvalidInputError, match="the text is valid UTF-8"):
         read_ids("utf-8")
+
+
+def test_directory_and_parquet_file_are_named_as_such(tmp_path):
+    pq.write_table(pa.table({"user_id": ["u1"]}), path := tmp_path / "list.parquet")
+    for argument, message in ((path, "this is Parquet"), (tmp_path, "this is a directory")):
+        with pytest.raises(InvalidInputError, match=message):
+            read_user_ids(argument, UserIdMapping())

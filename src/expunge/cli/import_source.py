@@ -20,13 +20,13 @@ from expunge.files.readers.files import create_input_checks
 class ImportSource:
     def __init__(self, client: Client, paths: dict[Path, Path], mapping: RecordMapping) -> None:
         self._client = client
-        self._rules = client.get_ingest_rules()
+        self.rules = client.get_ingest_rules()
         self._mapping = mapping
         # File -> the argument under which it was found.
         self.paths = paths
         self.ensemble = replace(
-            apply_declared_fields(client.get_specification().ensemble, self._rules),
-            user_id_pattern=self._rules.user_id_pattern,
+            apply_declared_fields(client.get_specification().ensemble, self.rules),
+            user_id_pattern=self.rules.user_id_pattern,
         )
         # The first pass must end with its `check_files`.
         self.input_checks = create_input_checks(paths, self.ensemble, mapping)
@@ -46,9 +46,9 @@ class ImportSource:
         return (block.records for path in self.paths for block in self.read_blocks(path))
 
     def _check_rows(self, records: pa.Table) -> RowErrors:
-        row_indexes = np.flatnonzero(match_unset_dates(records["created_at"]) & self._rules.has_retention)
+        row_indexes = np.flatnonzero(match_unset_dates(records["created_at"]) & self.rules.has_retention)
         errors = dict.fromkeys(row_indexes.tolist(), ("created_at", UNSET_DATE_REASON))
         if self._mapping.verbatim_ids:
             return errors
-        row_indexes = find_erased_rows(self._client, records["user_id"], self.ensemble.user_id_type, self._rules)
+        row_indexes = find_erased_rows(self._client, records["user_id"], self.ensemble.user_id_type, self.rules)
         return errors | dict.fromkeys(row_indexes.tolist(), ("user_id", ERASED_SPELLING_REASON))

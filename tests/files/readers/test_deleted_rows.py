@@ -51,6 +51,7 @@ def count_records(path, **options):
         ("__deleted", ["false", "false", "true"]),
         ("_fivetran_deleted", [False, None, True]),
         ("_fivetran_active", [True, None, False]),
+        ("_airbyte_active_row", [1, None, 0]),
         ("IS_CURRENT", ["Y", "Y", "N"]),
         ("dbt_valid_to", [None, "9999-12-31", "2025-01-01"]),
         ("IsDeleted", [0, 0, 1]),

@@ -19,7 +19,7 @@ from expunge.cli.private_file import create_private_file
 from expunge.cli.rejects_file import RejectsWriter
 from expunge.client.sync_client import Client
 from expunge.config import EnsembleConfig
-from expunge.data.records.arrow_records import VERBATIM_METADATA
+from expunge.data.records.arrow_records import VECTOR_LENGTHS_METADATA, VERBATIM_METADATA
 from expunge.data.records.dates import KEEP_UNDATED_METADATA
 from expunge.data.records.extra_fields import reads_single_label
 from expunge.data.records.named_labels import get_label_matrix
@@ -118,7 +118,7 @@ def run_import_records(
             client.wait_until_trained(result.batch_number)
             progress.update(task, total=1, completed=1)
             result.is_trained = True
-    print_result(result, describe_result(result, rejects_file, source.ensemble), json)
+    print_result(result, describe_result(result, rejects_file, source.ensemble, source.rules.has_retention), json)
 
 
 def check_status_scope(client: Client) -> None:
@@ -196,7 +196,7 @@ def send_records(
     def read_valid_records() -> Iterator[pa.Table]:
         # The ids and dates are checked. A gateway sees other groups of rows, and no spelling of a date.
         for records in source.read_records():
-            yield records.replace_schema_metadata(VERBATIM_METADATA | KEEP_UNDATED_METADATA)
+            yield records.replace_schema_metadata(VERBATIM_METADATA | KEEP_UNDATED_METADATA | VECTOR_LENGTHS_METADATA)
         check_files_unchanged(file_states)
 
     task = progress.add_task("Sending", total=result.record_count)
@@ -229,7 +229,9 @@ def count_conflicts(client: Client, tables: Iterator[pa.Table]) -> int:
     return len(set(conflict_ids).intersection(record_ids.to_pylist()))
 
 
-def describe_result(result: ImportResult, rejects_file: Path | None, fields: EnsembleConfig) -> str:
+def describe_result(
+    result: ImportResult, rejects_file: Path | None, fields: EnsembleConfig, has_retention: bool
+) -> str:
     if result.is_dry_run:
         lines = [f"{result.record_count:,} records are valid. Nothing was sent."]
     else:
@@ -277,4 +279,6 @@ def describe_result(result: ImportResult, rejects_file: Path | None, fields: Ens
             f"Note: {result.undated:,} records have no created_at. They join the earliest slices, so adding or erasing "
             "one retrains most of its shard. --created-at-column names a column of dates."
         )
+    if result.undated and has_retention:
+        lines.append("Warning: the cluster has a retention limit, but records without created_at never expire.")
     return "\n".join(lines)

@@ -14,14 +14,19 @@ from expunge.cli.output import create_progress, print_result, track_rows
 from expunge.cli.private_file import create_private_file
 from expunge.cli.scoring import list_outputs, predict_tables
 from expunge.data.records.schema import ID_FIELDS
+from expunge.data.records.spreadsheet_cells import escape_formula
 from expunge.errors import InvalidInputError
 from expunge.files.readers.formats import get_compression, get_file_format
 from expunge.files.readers.inputs import read_inputs
 from expunge.files.writers import write_tables
 
 
-def create_score_table(inputs: pa.Table, prediction: Prediction) -> pa.Table:
+def create_score_table(inputs: pa.Table, prediction: Prediction, is_delimited: bool) -> pa.Table:
     columns = {name: inputs[name] for name in (inputs.column_names[0], *ID_FIELDS)}
+    for name in ID_FIELDS if is_delimited else ():
+        columns[name] = pa.array(
+            [text and escape_formula(text) for text in columns[name].to_pylist()], pa.large_string()
+        )
     for name, output in list_outputs(prediction).items():
         prefix = f"{name}." if prediction.outputs else ""
         columns[f"{prefix}score"] = pa.array(output.scores, pa.float64())
@@ -65,7 +70,7 @@ def run_score(
         def iterate_scores() -> Iterator[pa.Table]:
             nonlocal row_count
             for part, prediction in predict_tables(client, inputs):
-                yield create_score_table(part, prediction)
+                yield create_score_table(part, prediction, file_format in ("csv", "tsv"))
                 row_count += len(part)
                 versions.add(prediction.version)
                 flagged_counts.update({name: sum(item.labels) for name, item in list_outputs(prediction).items()})

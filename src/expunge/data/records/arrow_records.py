@@ -53,6 +53,8 @@ _LEGACY_COMPRESSION_KEY = b"ARROW:experimental_compression"
 _STREAM_PADDING = re.compile(rb"[\0\xff]*+")
 # The schema metadata that stands for `verbatim_ids` of a JSON body.
 VERBATIM_METADATA = {b"verbatim_ids": b"true"}
+# `import` sets it, because it has checked the lengths of `features` against the whole file.
+VECTOR_LENGTHS_METADATA = {b"keep_vector_lengths": b"true"}
 _STRING_TYPES = (pa.string(), pa.large_string(), pa.string_view(), *BINARY_TYPES)
 # The text of a decimal or a UUID takes at most this many times its stored size.
 _MAX_TEXT_EXPANSION = 3
@@ -83,6 +85,7 @@ class ArrowBody:
             verbatim_ids=VERBATIM_METADATA.items() <= metadata.items(),
             is_ingest=True,
             keeps_undated=KEEP_UNDATED_METADATA.items() <= metadata.items(),
+            keeps_vector_lengths=VECTOR_LENGTHS_METADATA.items() <= metadata.items(),
         )
 
     def decode_records(self) -> pa.Table:

@@ -52,6 +52,7 @@ DATE_SPELLING_COLUMN = "created_at_spelling"
 # pandas writes a column of integers with missing values as floats, which are exact only below this.
 _MAX_EXACT_FLOAT = 2**53
 _REVISION_PATTERN = r"^(\d{1,19}|\d{1,15}\.0+)$"
+_FINITE_REASON = "must hold finite float32 values"
 _FLAG_TYPES = (pa.bool_(), pa.null())
 UNREAD_LABEL_REASON = "is read by no ensemble; send `labels`, or create an ensemble with default_label_name"
 _EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
@@ -74,6 +75,8 @@ class RecordChecks(NamedTuple):
     is_export: bool = False
     # The input has KEEP_UNDATED_METADATA.
     keeps_undated: bool = False
+    # The input is an export from before and after a change of `extra_feature_count`.
+    keeps_vector_lengths: bool = False
 
     @property
     def accepts_undeclared_fields(self) -> bool:
@@ -354,6 +357,12 @@ class _Converter:
         array = self._read_features(is_required=False)
         if self._checks.accepts_undeclared_fields:
             return array.cast(EXTRA_FEATURES_FIELD.type)
+        if self._checks.keeps_vector_lengths and self._ensemble.extra_feature_count:
+            array = array.cast(EXTRA_FEATURES_FIELD.type, safe=False)
+            is_finite = np.isfinite(np.asarray(array.flatten()))
+            invalid_rows = np.repeat(np.arange(len(array)), pc.list_value_length(array).fill_null(0))[~is_finite]
+            self._reject_rows(np.isin(np.arange(len(array)), invalid_rows), "features", _FINITE_REASON)
+            return array
         feature_count, has_features = self._ensemble.extra_feature_count, get_validity(array)
         self._undeclared_reasons.add(_describe_vector_length(feature_count))
         values = self._convert_vectors(array, feature_count).filter(has_features).flatten()
@@ -369,7 +378,7 @@ class _Converter:
         values = np.zeros((len(array), feature_count), np.float32)
         flat_values = array.filter(has_length).flatten().cast(pa.float32(), safe=False)
         values[has_length] = np.asarray(flat_values).reshape(-1, feature_count)
-        self._reject_rows(~np.isfinite(values).all(axis=1), "features", "must hold finite float32 values")
+        self._reject_rows(~np.isfinite(values).all(axis=1), "features", _FINITE_REASON)
         return pa.FixedSizeListArray.from_arrays(values.reshape(-1), feature_count)
 
     def _convert_single_labels(self) -> pa.Array:

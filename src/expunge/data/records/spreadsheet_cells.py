@@ -9,6 +9,12 @@ APOSTROPHE_ESCAPE = "apostrophe"
 UNSAFE_CELL_PATTERN = r"[\s=+\-@'＝＋－＠].*|[\d.][\d\s.,:/%eE+-]*"
 # A spreadsheet does not respell a plain number of up to 11 digits.
 _UNSAFE_CELL = re.compile(rf"(?![1-9]\d{{0,10}}\Z)(?:{UNSAFE_CELL_PATTERN})", re.DOTALL)
+_FORMULA = re.compile(r"[='＝].*|[\s+\-@＋－＠].*[^\w.@:+-].*", re.DOTALL)
+
+
+def escape_formula(cell: str) -> str:
+    """Like `escape_cell`, but keep what cannot call a function, such as 007, +15035550143 and @ann, for programs."""
+    return f"'{cell}" if _FORMULA.fullmatch(cell) else cell
 
 
 def escape_cell(cell: str) -> str:

@@ -82,6 +82,8 @@ class UserIdFile(NamedTuple):
 def read_user_ids(path: Path, mapping: UserIdMapping) -> UserIdFile:
     """Return the ids of `path`, or of standard input for "-", in file order."""
     try:
+        if path.is_dir():
+            raise InvalidInputError("this is a directory; give each list as a --file of its own")
         text = _read_text(path, mapping.encoding)
         suffix = get_format_suffix(path)
         if suffix in _JSON_SUFFIXES and text.lstrip().startswith(("{", "[", '"')):
@@ -106,6 +108,8 @@ def _read_text(path: Path, encoding: str) -> str:
             raise InvalidInputError("this is a workbook or an archive; save the sheet as CSV UTF-8") from None
         if isinstance(error, UnicodeDecodeError) and error.object.startswith(b"\x1f\x8b"):
             raise InvalidInputError("this is gzip; decompress it, or give a file whose name ends in .gz") from None
+        if isinstance(error, UnicodeDecodeError) and error.object.startswith(b"PAR1"):
+            raise InvalidInputError("this is Parquet; save the ids as CSV UTF-8, or one on each line") from None
         raise InvalidInputError(ENCODING_ADVICE) from None
     if "\0" in text:
         raise InvalidInputError("expected text, found a NUL character; save the ids as CSV UTF-8, or give --encoding")

@@ -14,10 +14,12 @@ _FLAG_NAME = re.compile(
     r"(?:.* )?(?:(?:is|has|was|soft)?(?:deleted?|tombstoned?|removed|erased|purged|discarded|destroyed|trashed)"
     r"|deletion|removal|erasure|del(?= ?fl))"
     r"(?: ?(?:at|on|date|datetime|time|timestamp|ts|dt|utc|flag|flg|ind|indicator|marker|yn))*"
-    r"|dbt valid to"
+    r"|dbt valid to|airbyte end at"
 )
 # A history table keeps every version of a row, and this flag is false in the deleted and the replaced ones.
-_CURRENT_FLAG_NAME = re.compile(r"fivetran active|(?:dw |scd |row )?(?:is ?current|current (?:flag|flg|ind|indicator))")
+_CURRENT_FLAG_NAME = re.compile(
+    r"fivetran active|airbyte active row|(?:dw |scd |row )?(?:is ?current|current (?:flag|flg|ind|indicator))"
+)
 _FALSE_VALUE = re.compile(r"0(?:\.0+)?(?:e-\d+)?|\x00|f|false|n|no")
 _OPERATION_NAME = re.compile(r"(?:.*\b(?:op|oper|operation|action|change|cdc|dml|iud|crud|rowkind|row kind).*)?")
 _STATE_NAME = re.compile(r".*\b(?:event|type|kind|status|state).*")

@@ -1,14 +1,18 @@
 """Recognizes the files of `expunge export`, whose records a cluster has accepted in other groups of rows."""
 
+from collections.abc import Iterator
+from contextlib import suppress
 from pathlib import Path
 
 import pyarrow as pa
+import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from expunge.data.kernels.columns import is_string_column
 from expunge.data.records.dates import DATED_EXPORT_METADATA, KEEP_UNDATED_METADATA
 from expunge.data.records.schema import DATE_SPELLING_COLUMN, RecordChecks
 from expunge.files.readers.blocks import ParsedBlock
+from expunge.files.readers.values import convert_features, replace_null_spellings
 
 
 def is_user_export(block: ParsedBlock, table: pa.Table) -> bool:
@@ -20,6 +24,19 @@ def is_user_export(block: ParsedBlock, table: pa.Table) -> bool:
         and is_string_column(table["user_id"])
         and len(table["user_id"].cast(pa.large_binary()).unique()) == 1
     )
+
+
+def list_vector_lengths(vectors: pa.Array | pa.ChunkedArray) -> set[int]:
+    with suppress(pa.ArrowNotImplementedError):  # Validation reports a column that holds no lists.
+        return set(pc.list_value_length(vectors).drop_null().unique().to_pylist())
+    return set()
+
+
+def has_several_vector_lengths(blocks: Iterator[ParsedBlock], field: str) -> bool:
+    lengths: set[int] = set()
+    for column in (column for block in blocks for column in block.columns.get(field, [])):
+        lengths |= list_vector_lengths(convert_features([replace_null_spellings(column).drop_null()]))
+    return len(lengths) > 1
 
 
 def read_export_checks(path: Path, checks: RecordChecks) -> RecordChecks:

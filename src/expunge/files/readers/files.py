@@ -44,7 +44,12 @@ from expunge.files.readers.datasets import list_record_files, read_partition_val
 from expunge.files.readers.dates import AMBIGUOUS_NUMBER_REASON, convert_dates, has_unix_times
 from expunge.files.readers.deletions import find_deleted_row
 from expunge.files.readers.escapes import remove_escapes
-from expunge.files.readers.exports import is_user_export, read_export_checks
+from expunge.files.readers.exports import (
+    has_several_vector_lengths,
+    is_user_export,
+    list_vector_lengths,
+    read_export_checks,
+)
 from expunge.files.readers.extra_columns import convert_extra_columns
 from expunge.files.readers.formats import detect_file_format
 from expunge.files.readers.id_scans import IdScan, has_exact_integer
@@ -219,6 +224,11 @@ def _validate_block(
     if checked_fields and is_user_export(block, table):
         # Any input can have a file or block of one user, so its user id is still compared with the others.
         checks, checked_fields = checks._replace(is_export=True), ["user_id"]
+    has_vectors = checks.is_export and ensemble.extra_feature_count and "features" in table.column_names
+    if has_vectors and list_vector_lengths(table["features"]) - {ensemble.extra_feature_count}:
+        # No cluster declares two lengths, so such an export could not be imported otherwise.
+        keeps_lengths = any(scan.evaluate_blocks(has_several_vector_lengths, "features") for scan in scans[:1])
+        checks = checks._replace(keeps_vector_lengths=keeps_lengths)
     if not (mapping.verbatim_ids or checks.is_export or ensemble.feature_count) and ends_with_total(table):
         errors[len(table) - 1] = ("user_id", TOTAL_REASON)
     for field in checked_fields:
