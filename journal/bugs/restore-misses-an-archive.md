@@ -23,6 +23,7 @@ The independent, model-run test of restores. The last case: the independent, mod
 ## Fix
 
 - The key overrides the link. The link lists the archives that were rejected, and a restore or an empty directory asks again if there is another. A cluster with its disks does not ask, or any test restore of an earlier release would stop it.
+- The link to an old bucket prefix had the same fault, and has the same fix. It lists no rejected prefixes, so every restore onto empty disks asks while another one remains.
 - Every restore records all archives that it has read as `predecessors`, so the first leader leaves a pointer in each.
 - `up` follows the pointers.
 - Other id rules are an error that no flag skips.

@@ -175,6 +175,18 @@ async def test_empty_disks_find_the_old_prefix_in_a_bucket_that_was_filled_by_a_
     assert directories.start_directory("c", "cab", f'migrated_bucket_prefix = "{NEW_NAME}"') == NEW_NAME
 
 
+@pytest.mark.parametrize("has_disks", [False, True])
+def test_prefix_from_a_return_to_an_earlier_release_is_chosen_again(directories, has_disks):
+    directories.create_old_directory("upgraded", "abc")
+    assert directories.start_directory("upgraded", "abc") == OLD_NAME
+    directories.create_old_directory("returned", "def", later_name := f"{FINGERPRINT}-1")
+    directories.check_refusal("migrated_bucket_prefix", "returned", "def")
+    directories.check_refusal(f"{later_name} .* migrated_bucket_prefix", "empty", "def", is_restoring=True)
+    name, keys = "returned" if has_disks else "empty", f'migrated_bucket_prefix = "{later_name}"'
+    assert directories.start_directory(name, "def", keys, is_restoring=not has_disks) == later_name
+    assert directories.start_directory("joining", "efd") == later_name
+
+
 def test_only_a_first_start_needs_the_bucket(directories, mock_s3):
     directories.start_directory("data")
     mock_s3.intercept_request = lambda request: (403, "InvalidAccessKeyId")

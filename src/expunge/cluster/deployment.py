@@ -156,9 +156,9 @@ class Deployment:
             last_location = create_quorum_location(Quorum(1, stored.config.cluster.nodes), ()) if stored else None
         prefixes = OldPrefixes(cluster.s3, self.secrets, self.cluster_id, location)
         if stored is None or stored.bucket_prefix or self.restore_mode == "copy":
-            return prefixes.link_empty_directory(cluster.migrated_bucket_prefix)
+            return prefixes.link_empty_directory(cluster.migrated_bucket_prefix, self.is_restoring)
         is_moved = self.is_moved or self.restore_mode == "replace"
-        return prefixes.link_directory(self.data_directory, last_location, is_moved)
+        return prefixes.link_directory(self.data_directory, last_location, is_moved, cluster.migrated_bucket_prefix)
 
     @functools.cached_property
     def trainer_count(self) -> int:

@@ -54,7 +54,9 @@ class OldPrefixes:
         self._new_name = format_prefix_name(secrets, cluster_id)
         self._claim = Claim(cluster_id, Incarnation(), location)
 
-    def link_directory(self, data_directory: Path, last_location: Location | None, is_moved: bool) -> str:
+    def link_directory(
+        self, data_directory: Path, last_location: Location | None, is_moved: bool, chosen_name: str | None
+    ) -> str:
         """For a `data_directory` of an earlier release. `last_location` is where its configuration ran, if known."""
         name, cluster_id = self._fingerprint, self._claim.cluster_id
         if (path := data_directory / BINDING_FILE_NAME).exists():
@@ -67,11 +69,12 @@ class OldPrefixes:
         if links.get(cluster_id) == name:
             return name
         description = f"{data_directory} references the objects under the bucket prefix {name}"
-        if cluster_id in links:
+        if cluster_id in links and chosen_name != name:
             raise InvalidInputError(
                 f'{description}, and the cluster "{cluster_id}" continues {links[cluster_id]}. If this is a test'
                 " restore, set [cluster] id. If it was replaced, delete it. If that one is the test restore, stop it,"
-                f" and delete the object {self._fingerprint}-links/{cluster_id}"
+                f" and delete the object {self._fingerprint}-links/{cluster_id}. If the cluster has returned to an"
+                " earlier release in this directory, set [cluster] migrated_bucket_prefix to the first name"
             )
         last_location = self._read_owner_locations().get(name, last_location)
         if name in links.values() or not (is_moved or self._is_own_location(last_location)):
@@ -82,11 +85,12 @@ class OldPrefixes:
             )
         return self._write_link(name)
 
-    def link_empty_directory(self, chosen_name: str | None) -> str:
+    def link_empty_directory(self, chosen_name: str | None, is_restoring: bool) -> str:
         """`chosen_name` is `[cluster] migrated_bucket_prefix`."""
         links = self._read_records("links", str)
         if name := links.get(self._claim.cluster_id):
-            return name
+            needs_choice = is_restoring and self._claim.cluster_id == DEFAULT_CLUSTER_ID and chosen_name != name
+            return self._choose_again(name, links, chosen_name) if needs_choice else name
         # A cluster that has moved to another bucket by a restore keeps its prefix, and has no link there.
         claims = self._read_records("claims", Claim)
         names = sorted(name for name, claim in claims.items() if claim.cluster_id == self._claim.cluster_id)
@@ -118,6 +122,19 @@ class OldPrefixes:
             f"the bucket has prefixes that an earlier release wrote for these secrets: {'; '.join(descriptions)}. First"
             " start a node that has its disk. If none is left, set [cluster] migrated_bucket_prefix to the cluster's"
             f' prefix, or to "{_NO_PREFIX_NAME}". If this is a separate cluster, set [cluster] id instead'
+        )
+
+    def _choose_again(self, linked_name: str, links: dict[str, str], chosen_name: str | None) -> str:
+        """A return to an earlier release, after the link was written, has created another prefix."""
+        locations = {name: item for name, item in self._read_owner_locations().items() if name not in links.values()}
+        if chosen_name is not None and chosen_name in locations:
+            return self._write_link(chosen_name)
+        if not locations or (chosen_name == _NO_PREFIX_NAME and linked_name == self._new_name):
+            return linked_name
+        descriptions = [f"{name} (at {item.describe_members()})" for name, item in locations.items()]
+        raise InvalidInputError(
+            f"the cluster has continued the bucket prefix {linked_name}, and an earlier release also wrote"
+            f" {'; '.join(descriptions)}. Set [cluster] migrated_bucket_prefix to the one that the cluster wrote last"
         )
 
     def _is_own_location(self, location: Location | None) -> bool:
