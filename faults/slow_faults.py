@@ -94,14 +94,13 @@ async def cut_off_zone(target: Target) -> AsyncIterator[str]:
 
 
 @asynccontextmanager
-async def stall_repeatedly(role: str, target: Target) -> AsyncIterator[str]:
+async def stall_repeatedly(role: str, stall_range: tuple[float, float], target: Target) -> AsyncIterator[str]:
     """The processes of `role` stop again and again, as on busy CPUs. This excuses no failed prediction."""
 
     async def stall_processes() -> None:
         for processes in itertools.cycle(groups):
             async with freeze_processes(processes):
-                await asyncio.sleep(target.generator.uniform(0.6, 3.5))
-            await asyncio.sleep(target.generator.uniform(0, 0.2))
+                await asyncio.sleep(target.generator.uniform(*stall_range))
 
     # One node's at a time, so that a majority always runs.
     if not all(groups := [node.list_processes(role) for node in target.cluster.nodes]):
@@ -117,7 +116,8 @@ async def stall_repeatedly(role: str, target: Target) -> AsyncIterator[str]:
 
 @asynccontextmanager
 async def stall_grantors_without_leader(target: Target) -> AsyncIterator[str]:
-    async with freeze_etcd(target), stall_repeatedly("grantor", target) as detail:
+    """Each stall lasts as long as a resumed grantor tries to reach the leader, so those two are always a majority."""
+    async with freeze_etcd(target), stall_repeatedly("grantor", (3, 3), target) as detail:
         yield detail
 
 
@@ -139,7 +139,7 @@ _define_stall = partial(_define_kind, weight=1, lease_counts=(3, 4), needs_names
 
 # Not in SLOW_KINDS, whose seeds would then draw other faults.
 STALL_KINDS = {
-    "stall_grantors": _define_stall(partial(stall_repeatedly, "grantor"), needs_peers=True),
+    "stall_grantors": _define_stall(partial(stall_repeatedly, "grantor", (0.6, 3.5)), needs_peers=True),
     "stall_grantors_without_leader": _define_stall(stall_grantors_without_leader, needs_peers=True),
-    "stall_controllers": _define_stall(partial(stall_repeatedly, "controller")),
+    "stall_controllers": _define_stall(partial(stall_repeatedly, "controller", (0.6, 3.5))),
 }

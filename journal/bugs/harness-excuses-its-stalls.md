@@ -23,9 +23,9 @@ The waits for spare CPU stay, since they make a test independent of its neighbor
 
 ## Cost
 
-One more process in each run, and a campaign of about 90 s in CI. The sender can itself be starved, and then fails the run.
+One more process in each run, and a campaign of about 130 s in CI. The sender can itself be starved, and then fails the run.
 
 ## Tests
 
 - `tests/faults/test_recorded_timeouts.py` plants a delay of 3 s, with and without a stall of the harness.
-- `tests/faults/test_stall_campaign.py`
+- `tests/faults/test_stall_campaign.py`. Without the allowance for pauses, 803 predictions fail in it. Its first two versions passed without that too: stalls of random length leave moments with a majority of grants, so those without a leader last exactly 3 s.
