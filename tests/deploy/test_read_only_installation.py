@@ -30,7 +30,7 @@ def test_kernels_compile_in_a_read_only_installation(tmp_path):
     finally:
         subprocess.run(["chmod", "-R", "u+w", installation], check=True)
     assert result.returncode == 0, result.stderr
-    assert list(temporary_directory.rglob("*.nbi")) and not list(installation.rglob("__pycache__"))
+    assert list(temporary_directory.rglob("*.nbc")) and not list(installation.rglob("__pycache__"))
 
 
 def test_cache_directory_that_others_can_write_is_not_used(tmp_path, monkeypatch):

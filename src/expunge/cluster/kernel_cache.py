@@ -2,7 +2,6 @@
 
 import contextlib
 import os
-import pickle
 import stat
 import tempfile
 from pathlib import Path
@@ -13,21 +12,6 @@ _CACHE_VARIABLE = "NUMBA_CACHE_DIR"
 
 
 def select_kernel_cache(data_directory: Path | None = None) -> None:
-    _select_directory(data_directory)
-    _delete_truncated_files(os.environ.get(_CACHE_VARIABLE) or Path(expunge.__file__).parent)
-
-
-def _delete_truncated_files(cache_directory: str | Path) -> None:
-    """Numba does not sync its files, so a power loss can leave them short or filled with zeros. Each is a pickle."""
-    for directory, _, names in os.walk(cache_directory):
-        for path in (os.path.join(directory, name) for name in names if name.endswith((".nbi", ".nbc"))):
-            with contextlib.suppress(OSError), open(path, "rb", buffering=0) as file:
-                file.seek(max(0, file.seek(0, os.SEEK_END) - 1))
-                if file.read() != pickle.STOP:
-                    os.unlink(path)
-
-
-def _select_directory(data_directory: Path | None) -> None:
     """Set NUMBA_CACHE_DIR, for this process and its children, if the installation is read-only.
 
     Numba's own fallback is the home directory, which a service account or a container often lacks.

@@ -10,6 +10,8 @@ import numpy as np
 from numba import njit
 from numpy.typing import NDArray
 
+import expunge.data.kernels.verified_cache  # noqa: F401
+
 MAX_WORD_BYTES = 12
 # Ordinary text uses 2^17 words. Campaigns use another 2^13 that no other message contains.
 VOCABULARY_OCTAVES = 17

@@ -10,6 +10,8 @@ from typing import Any, TypeVar
 
 from blake3 import blake3
 
+import expunge.data.kernels.verified_cache  # noqa: F401
+
 Function = TypeVar("Function", bound=Callable[..., Any])
 
 

@@ -4,6 +4,7 @@ The rows of a block are hashed side by side, one word of each at a time, so that
 ordered by descending length, so the rows that have a further word are always a prefix of the lanes.
 """
 
+import hashlib
 from pathlib import Path
 
 import numba
@@ -13,6 +14,7 @@ from numba import types, uint64
 
 from expunge.data.kernels.columns import get_packed_values
 from expunge.data.kernels.kernel_sources import track_sources
+from expunge.errors import InvariantError
 
 # For the kernels of other files that call `load_word`.
 track_siphash = track_sources(Path(__file__))
@@ -24,6 +26,8 @@ READONLY_OFFSETS = types.Array(types.int64, 1, "C", readonly=True)
 _LANE_COUNT = 256
 # The words of a value beyond this number are hashed one row at a time.
 _MAX_LANE_WORDS = 64
+# Of the hashes that `check_known_answer` computes.
+_KNOWN_DIGEST = "99db22839f288146e16aea6d363b50d9"
 
 
 @numba.njit(cache=True, nogil=True, forceinline=True)  # type: ignore[untyped-decorator]
@@ -183,3 +187,16 @@ def hash_column(key: bytes, column: pa.Array | pa.ChunkedArray, prefixes: np.nda
 def hash_words(key: bytes, words: np.ndarray) -> np.ndarray:
     """Return uint64[n, 2]: the hash of each row of `words` (uint64[n, k])."""
     return _run_kernel(key, words, np.empty(0, np.uint8), np.zeros(len(words) + 1, np.int64))
+
+
+def check_known_answer() -> None:
+    """Raise InvariantError if the kernel computes another function, with which an erasure would match nobody."""
+    offsets = np.append(0, np.cumsum(np.arange(0, 600, 7)))
+    prefixes = np.arange(len(offsets) - 1, dtype=np.uint64).reshape(-1, 1)
+    hashes = _run_kernel(bytes(range(16)), prefixes, np.arange(offsets[-1]).astype(np.uint8), offsets)
+    if (digest := hashlib.sha256(hashes.tobytes()).hexdigest()[:32]) != _KNOWN_DIGEST:
+        raise InvariantError(f"SipHash gives {digest=}, expected {_KNOWN_DIGEST}: install Expunge and Numba again")
+
+
+if not numba.config.DISABLE_JIT:
+    check_known_answer()

@@ -7,6 +7,7 @@ import numba
 import numpy as np
 from numba import int64, types
 
+import expunge.data.kernels.verified_cache  # noqa: F401
 from expunge.errors import InvalidInputError
 
 # A body that is only slightly over a limit is decoded, so that its error can name the field and the count.

@@ -8,6 +8,8 @@ import numpy as np
 from numba import njit
 from numpy.typing import NDArray
 
+import expunge.data.kernels.verified_cache  # noqa: F401
+
 # Columns of the result of `scan_rows`.
 END_OFFSET, NEXT_LINE_INDEX, FIELD_COUNT = range(3)
 

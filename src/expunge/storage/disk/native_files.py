@@ -16,6 +16,7 @@ from numba import int32, int64, types
 from numba.core import cgutils
 from numba.extending import intrinsic
 
+import expunge.data.kernels.verified_cache  # noqa: F401
 from expunge.storage.disk.durability import get_temporary_path
 
 _WRITE_FLAGS = os.O_WRONLY | os.O_CREAT | os.O_TRUNC | os.O_CLOEXEC
