@@ -143,6 +143,7 @@ async def test_replacement_is_remembered_without_the_archive(
     (claim_path,) = tmp_path.glob("archive/**/claims/000002_*")
     claim_data, pauses = claim_path.read_bytes(), PauseDetector()
     claim_path.write_bytes(claim_data if is_readable else b"")
+    next(tmp_path.glob("archive/**/copies/claims_000002_*")).unlink()
     errors = await run_one_check(ReplacementMonitor(original.client, lambda: False, pauses), pauses, monkeypatch)
     assert f"incarnation 2 at {expected_location}" in str(errors[0])
     claim_path.write_bytes(claim_data)
@@ -181,6 +182,7 @@ async def test_restarted_controller_notices_a_replacement(
     if claim_state == "damaged":
         (claim_path,) = tmp_path.glob("archive/**/claims/000002_*")
         claim_path.write_bytes(b"")
+        next(tmp_path.glob("archive/**/copies/claims_000002_*")).unlink()
 
     if claim_state == "hanging":
         monkeypatch.setattr(ClaimDirectory, "_read_claim", lambda *arguments: asyncio.Event().wait())

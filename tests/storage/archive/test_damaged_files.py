@@ -4,6 +4,7 @@ import errno
 import os
 import shutil
 
+import msgspec
 import pytest
 
 from expunge.identity.claims import Claim, Incarnation, Location
@@ -87,3 +88,21 @@ async def test_scrub_adds_the_copies_that_an_earlier_release_did_not_write(archi
 async def test_deleted_pointer_stays_deleted(archive, tmp_path):
     (tmp_path / "primary/settings/successor").unlink()
     assert await repair_identity(archive) == 0 and await archive.read_successor() is None
+
+
+async def test_no_flipped_bit_changes_a_claim(archive, tmp_path):
+    (path,) = tmp_path.glob("primary/claims/*")
+    data = path.read_bytes()
+    # This is how release 0.8.0 reads it.
+    assert msgspec.json.decode(data, type=Claim) == CLAIM
+    for offset in range(len(data)):
+        path.write_bytes(data[:offset] + bytes([data[offset] ^ 1 << offset % 3]) + data[offset + 1 :])
+        assert await archive.read_claim() == CLAIM
+    path.write_bytes(data.replace(b"2.5", b"0.5"))
+    assert (await repair_identity(archive), path.read_bytes()) == (1, data)
+
+
+async def test_claim_with_a_bad_sector_is_repaired_without_its_copy(archive, damage_device, tmp_path):
+    shutil.rmtree(tmp_path / "primary/copies")
+    damage_device(next(tmp_path.glob("primary/claims/*")))
+    assert (await repair_identity(archive), await archive.read_claim()) == (1, CLAIM)

@@ -19,7 +19,8 @@ import msgspec
 from expunge.control.quorum.grantor import compute_retention_seconds
 from expunge.errors import ClusterReplacedError, UnavailableError
 from expunge.identity.claims import Claim, Incarnation, Location
-from expunge.storage.archive.backends import ArchiveFiles
+from expunge.storage.archive.backends import ArchiveFiles, DamagedFileError
+from expunge.storage.archive.json_files import add_checksum, read_json, repair_json, write_json
 
 logger = logging.getLogger(__name__)
 
@@ -54,21 +55,25 @@ class ClaimDirectory:
     async def write_claim(self, claim: Claim) -> None:
         """`lease_seconds` never falls, because a lease of the earlier length may still run."""
         if claim.incarnation in await self.list_incarnations():
-            data = await self._files.read_file(self._get_key(claim.incarnation))
-            with contextlib.suppress(msgspec.DecodeError):
-                lease_seconds = msgspec.json.decode(data, type=Claim).get_max_lease_seconds() + claim.unchecked_seconds
+            with contextlib.suppress(DamagedFileError):
+                stored_claim = await self._read_claim(claim.incarnation)
+                lease_seconds = stored_claim.get_max_lease_seconds() + claim.unchecked_seconds
                 claim = msgspec.structs.replace(claim, lease_seconds=max(claim.lease_seconds, lease_seconds))
-        await self._files.write_file(self._get_key(claim.incarnation), msgspec.json.encode(claim))
+        await write_json(self._files, self._get_key(claim.incarnation), add_checksum(msgspec.json.encode(claim)))
 
     async def repair_claim(self, claim: Claim) -> bool:
-        """Write `claim` if its file is missing or damaged, and return whether it was."""
+        """Write `claim` if its file is missing, or damaged without an intact copy, and return whether it was."""
         if claim.incarnation in await self.list_incarnations():
-            data = await self._files.read_file(self._get_key(claim.incarnation))
-            with contextlib.suppress(msgspec.DecodeError):
-                msgspec.json.decode(data, type=Claim)
+            with contextlib.suppress(DamagedFileError):
+                await self._read_claim(claim.incarnation)
                 return False
         await self.write_claim(claim)
         return True
+
+    async def repair_files(self) -> int:
+        """Repair each claim from its copy, and each copy from its claim. Return the number of damaged claims."""
+        names = [self._get_key(incarnation).rpartition("/")[2] for incarnation in await self.list_incarnations()]
+        return await repair_json(self._files, self._directory, dict.fromkeys(names))
 
     async def read_highest_claim(self) -> Claim | None:
         incarnations = await self.list_incarnations()
@@ -84,11 +89,7 @@ class ClaimDirectory:
             return Claim("", highest, Location(()))
 
     async def _read_claim(self, incarnation: Incarnation) -> Claim:
-        key = self._get_key(incarnation)
-        try:
-            return msgspec.json.decode(await self._files.read_file(key), type=Claim)
-        except msgspec.DecodeError as error:
-            raise UnavailableError(f"the file {key} is damaged: {error}") from error
+        return await read_json(self._files, self._get_key(incarnation), Claim)
 
     def _get_key(self, incarnation: Incarnation) -> str:
         return f"{self._directory}/{incarnation.number:06d}_{incarnation.token}"

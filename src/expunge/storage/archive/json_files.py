@@ -1,27 +1,46 @@
 """The archive's JSON files, without which a cluster can neither start nor acknowledge. Each has a second copy.
 
 The copy of ARCHIVE/DIRECTORY/NAME is ARCHIVE/copies/DIRECTORY_NAME: the BLAKE3 digest of the content, and the content.
-It is read only if the file is damaged, because release 0.8.0 writes the file alone.
+It is read only if the file is damaged, because release 0.8.0 writes the file alone. That release also compares the
+bytes of the settings with its own, so only a claim has a checksum in the file itself.
 """
 
 import contextlib
+import re
 from collections.abc import Mapping
 from typing import TypeVar
 
 import msgspec
 
-from expunge.errors import UnavailableError
 from expunge.storage.archive.backends import ArchiveFiles, DamagedFileError
 from expunge.storage.objects.interface import compute_digest
 
 Value = TypeVar("Value")
 
 _DIGEST_BYTES = 32
+_CHECKSUM_PATTERN = re.compile(rb'(.*),"checksum":"(.{32})"}', re.DOTALL)
+
+
+def add_checksum(data: bytes) -> bytes:
+    """Return the non-empty JSON object `data` with a last key that has its checksum."""
+    return data[:-1] + b',"checksum":"%s"}' % compute_digest(data)[:16].hex().encode()
+
+
+async def _read_verified_file(files: ArchiveFiles, key: str) -> bytes:
+    data = await files.read_file(key)
+    if (match := _CHECKSUM_PATTERN.fullmatch(data)) and add_checksum(match[1] + b"}") != data:
+        raise DamagedFileError("it does not match its checksum")
+    return data
 
 
 def _get_copy_key(key: str) -> str:
     *parents, directory, name = key.split("/")
     return "/".join([*parents, "copies", f"{directory}_{name}"])
+
+
+async def _list_copy_keys(files: ArchiveFiles, directory: str) -> set[str]:
+    copy_directory = _get_copy_key(f"{directory}/").rpartition("/")[0]
+    return {f"{copy_directory}/{name}" for name in await files.list_names(copy_directory)}
 
 
 async def write_json(files: ArchiveFiles, key: str, data: bytes) -> None:
@@ -44,7 +63,7 @@ async def _read_copy(files: ArchiveFiles, key: str) -> bytes | None:
 
 async def _read_valid_json(files: ArchiveFiles, key: str) -> bytes | None:
     with contextlib.suppress(DamagedFileError, msgspec.DecodeError, UnicodeDecodeError):
-        msgspec.json.decode(data := await files.read_file(key))
+        msgspec.json.decode(data := await _read_verified_file(files, key))
         return data
     return None
 
@@ -52,10 +71,11 @@ async def _read_valid_json(files: ArchiveFiles, key: str) -> bytes | None:
 async def read_json(files: ArchiveFiles, key: str, value_type: type[Value]) -> Value:
     """Raises DamagedFileError if neither the file nor its copy is valid."""
     try:
-        return msgspec.json.decode(await files.read_file(key), type=value_type)
+        return msgspec.json.decode(await _read_verified_file(files, key), type=value_type)
     except (DamagedFileError, msgspec.DecodeError, UnicodeDecodeError) as error:
-        with contextlib.suppress(UnavailableError, msgspec.DecodeError):
-            return msgspec.json.decode(await _read_copy(files, key) or b"", type=value_type)
+        if _get_copy_key(key) in await _list_copy_keys(files, key.rpartition("/")[0]):
+            with contextlib.suppress(msgspec.DecodeError):
+                return msgspec.json.decode(await _read_copy(files, key) or b"", type=value_type)
         raise DamagedFileError(f"the file {key} is damaged, and has no intact copy: {error}") from error
 
 
@@ -65,8 +85,7 @@ async def repair_json(files: ArchiveFiles, directory: str, expected_data: Mappin
     `expected_data` has each content by name, or None for that of the file, if it exists, or else of its copy.
     """
     names, repaired_count = await files.list_names(directory), 0
-    copy_directory = _get_copy_key(f"{directory}/").rpartition("/")[0]
-    copy_keys = {f"{copy_directory}/{name}" for name in await files.list_names(copy_directory)}
+    copy_keys = await _list_copy_keys(files, directory)
     for name, expected in expected_data.items():
         key = f"{directory}/{name}"
         data = await _read_valid_json(files, key) if name in names else None

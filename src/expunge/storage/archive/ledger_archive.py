@@ -335,6 +335,7 @@ class LedgerArchive:
         """Write the files that belong to no block again if they are missing or damaged, and return their number."""
         await self.check_marker(marker)  # Another directory may be mounted now.
         repaired_count = await self.write_link() + await self.claims.repair_claim(claim)
+        repaired_count += await self.claims.repair_files()
         expected_data = {
             _ID_RULES_NAME: msgspec.json.encode(id_rules),
             _LAYOUT_NAME: msgspec.json.encode(layout),
