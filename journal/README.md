@@ -259,6 +259,7 @@ No program can decide these cases. Each entry has the argument.
 
 ## Fixed bugs
 
+- [`score` omits a CSV row whose text is only quotation marks](bugs/score-omits-rows-of-quotes.md)
 - [A flipped bit in a cached kernel makes an erasure erase nobody](bugs/kernel-cache-has-no-checksum.md)
 - [`score` writes ids such as `=1+1` unescaped into CSV](bugs/score-writes-formulas.md)
 - [Inactive rows, and a dump's deleted authors, are imported](bugs/import-stores-inactive-rows-and-deleted-authors.md)

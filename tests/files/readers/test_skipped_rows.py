@@ -1,5 +1,6 @@
 """No row or label of a file is dropped, and none supersedes other records by mistake."""
 
+import csv
 import uuid
 
 import pyarrow as pa
@@ -75,6 +76,13 @@ def test_tsv_file_of_one_column_is_not_read_as_csv(tmp_path):
     assert read_texts(write_file(tmp_path / "a.tsv", "text\nhello, world\n")) == ["hello, world"]
     with pytest.raises(InvalidInputError, match="--no-quoting"):
         read_texts(write_file(tmp_path / "a.tsv", 'text\n"so he says\nfree money\nthe screen is 15"\n'))
+
+
+def test_text_of_only_quotes_is_a_row(tmp_path):
+    texts = ["hello", '"', '" "', "bye"]
+    with (path := tmp_path / "a.csv").open("w", newline="") as file:
+        csv.writer(file).writerows([text] for text in ["text", *texts])
+    assert read_texts(path) == texts
 
 
 @pytest.mark.parametrize("record_id", ["0", "-1", "-", "?", "Unknown", "(empty)", str(uuid.UUID(int=0))])

@@ -51,6 +51,7 @@ def scan_rows(
                 row_count += 1
                 state, has_content, field_count = _FIELD_START, False, 1
         elif byte == _QUOTE and is_quoting and state != _UNQUOTED:
+            has_content |= state == _AFTER_QUOTE  # A doubled quote is text.
             state = _AFTER_QUOTE if state == _QUOTED else _QUOTED
         elif byte == delimiter and state != _QUOTED:
             state = _FIELD_START
