@@ -259,6 +259,8 @@ No program can decide these cases. Each entry has the argument.
 
 ## Fixed bugs
 
+- [A second quorum runs beside the cluster, on its archive](bugs/second-cluster-runs-on-one-archive.md)
+- [A move away from an unmounted archive leaves no pointer, and is `healthy`](bugs/archive-move-without-pointer-is-healthy.md)
 - [`score` omits a CSV row whose text is only quotation marks](bugs/score-omits-rows-of-quotes.md)
 - [A flipped bit in a cached kernel makes an erasure erase nobody](bugs/kernel-cache-has-no-checksum.md)
 - [`score` writes ids such as `=1+1` unescaped into CSV](bugs/score-writes-formulas.md)

@@ -37,6 +37,13 @@ async def test_restore_into_a_newly_founded_cluster_needs_a_declaration(create_s
     assert await other.restore_backup(original, "replace") == {"original"}
 
 
+async def test_restore_that_replaces_most_members_needs_a_declaration(create_settings):
+    original = await start_with_erasure(create_settings("abc"))
+    assert await original.take_snapshot(create_settings("bcd", generation=2)).restore_backup(None, None) == {"original"}
+    with pytest.raises(InvalidInputError, match=r"last ran at a:8700.*--replace"):
+        await original.take_snapshot(create_settings("cde", generation=2)).restore_backup(None, None)
+
+
 @pytest.mark.parametrize("is_from_disks", [False, True])
 async def test_copy_only_reads_the_archive_of_its_original(create_settings, tmp_path, is_from_disks):
     original = await start_with_erasure(create_settings("abc"))

@@ -56,6 +56,10 @@ async def test_unmounted_predecessor_gets_its_pointer_when_it_is_back(cluster, t
     (tmp_path / "old").rename(tmp_path / "unmounted")
     client = create_client(cluster, str(tmp_path / "new"))
     archive, record = await adopt_archive(client)
+    assert len(record.predecessors) == 1 and list(client.pointer_errors) == [str(tmp_path / "old")]
+    # The flag declares it deleted, also for later starts.
+    await adopt_archive(create_client(cluster, str(tmp_path / "new"), skips_archive_check=True))
+    archive, record = await adopt_archive(client)
     assert len(record.predecessors) == 1 and not client.pointer_errors
     (tmp_path / "unmounted").rename(tmp_path / "old")
     assert (

@@ -201,7 +201,9 @@ class RestoreArchives:
         is_backup_unknown = self._backup is not None and not self._backup.is_known
         for claim in search.claims if is_backup_unknown else filter(None, [search.get_highest_claim()]):
             cluster_id, location = self._settings.cluster_id, claim.location.describe_members()
-            verdict = judge_claim(create_claim(self._settings, self.incarnation), claim)
+            # The restore may have replaced most members, which must not pass for a committed change of the quorum.
+            local = create_claim(self._settings, self.incarnation)
+            verdict = judge_claim(replace(local, location=replace(local.location, generation=0)), claim)
             if self._mode == "copy" and not (self._has_own_ledger and verdict.permits_writes):
                 raise InvalidInputError(f'the id "{cluster_id}" belongs to the cluster at {location}: set another one')
             if self._mode is None and not verdict.permits_writes:

@@ -200,6 +200,8 @@ class ArchiveClient:
         }
         self.pointer_errors = {}
         pending = [item for item in predecessors_by_location.values() if not await self._write_pointer(item, record)]
+        if self.settings.skips_archive_check:  # They count as deleted, and still get a pointer if they return.
+            pending = [replace(item, marker="", old_owner=None) for item in pending]
         if has_returned:
             await archive.write_successor(record)
         record = replace(record, predecessors=tuple(pending))
@@ -210,9 +212,11 @@ class ArchiveClient:
     async def _write_pointer(self, predecessor: ArchiveRecord, record: ArchiveRecord) -> bool:
         """Return whether the archive of `predecessor` needs no more attempts. Failures go to `pointer_errors`."""
         try:
-            # An absent archive may be unmounted. Until it is back, it misleads no start.
             if archive := await find_marked_archive(self.settings, predecessor):
                 await archive.write_successor(record)
+            elif predecessor.is_written() and not self.settings.skips_archive_check:
+                # It may be unmounted only here, and would mislead a restore on another machine.
+                raise UnavailableError(ABSENT_ARCHIVE_MESSAGE)
             return archive is not None
         except UnavailableError as error:
             if self.settings.skips_archive_check:

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import msgspec
 from msgspec import msgpack
+from msgspec.structs import replace
 
 from expunge.config import ProcessSettings
 from expunge.errors import ClusterReplacedError, IdentityConflictError, UnavailableError
@@ -27,10 +28,13 @@ RETRY_DELAY_SECONDS = 0.2
 INCARNATION_FILE_NAME = "incarnation.json"
 
 
-async def claim_archives(client: ArchiveClient, search: ArchiveSearch, is_at_rest: bool) -> bool:
+async def claim_archives(
+    client: ArchiveClient, search: ArchiveSearch, is_at_rest: bool, counts_other_nodes: bool = True
+) -> bool:
     """Give the ledger the incarnation as which the cluster leads. Return True if `search` is out of date then.
 
-    `search` is from `client.find_archives`, which has read the ledger's incarnation.
+    `search` is from `client.find_archives`, which has read the ledger's incarnation. See `previous_members.py` for
+    `counts_other_nodes`.
     Raises ClusterReplacedError or IdentityConflictError, without a write, if the cluster may not lead.
     """
     settings = client.settings
@@ -41,6 +45,8 @@ async def claim_archives(client: ArchiveClient, search: ArchiveSearch, is_at_res
             " If they are a test restore, set [cluster] id. If they were replaced, delete them"
         )
     local, stored = create_claim(settings, client.incarnation), search.get_highest_claim()
+    if not counts_other_nodes:
+        local = replace(local, location=replace(local.location, other_nodes=()))
     if stored and is_replaced(local, stored, is_at_rest=is_at_rest):
         raise create_replaced_error(stored)
     claim = plan_start(local, stored, is_moved=settings.is_moved)

@@ -24,6 +24,7 @@ from expunge.services.controller.archive_client import ArchiveClient, RollbackSu
 from expunge.services.controller.bucket_move import BucketMoveCheck
 from expunge.services.controller.incarnation import claim_archives
 from expunge.services.controller.object_inventory import collect_inventory
+from expunge.services.controller.previous_members import list_unconfirmed_members
 from expunge.services.controller.version_reservation import VersionReservation, plan_reservation
 from expunge.services.identity import create_identity
 from expunge.storage.archive.ledger_archive import LedgerArchive
@@ -80,8 +81,11 @@ class RollbackGuard:
             return position
         # The archives are read before the position is confirmed, so they cannot be ahead merely of an outdated read.
         search = await self._find_archives()
+        has_previous_members = await self._check_previous_members(search)
         with self._report_archive_errors():
-            is_search_outdated = await claim_archives(self.archive_client, search, self.is_at_rest)
+            is_search_outdated = await claim_archives(
+                self.archive_client, search, self.is_at_rest, has_previous_members
+            )
         if is_search_outdated:
             search = await self._find_archives()
         log = CommitLog(self._store, position)
@@ -98,6 +102,20 @@ class RollbackGuard:
         self.suspects_rollback = False
         self.is_at_rest = self._unreserved_archive is not None
         return log.position
+
+    async def _check_previous_members(self, search: ArchiveSearch) -> bool:
+        """Return whether they have joined this quorum. Unless the operator has declared a move, wait until they do."""
+        incarnation, claim = self.archive_client.incarnation, search.get_highest_claim()
+        addresses = await list_unconfirmed_members(self._settings, self._pool, incarnation, claim)
+        if addresses and not self._settings.is_moved:
+            message = (
+                f"the cluster last ran on {', '.join(addresses)}, which may still run it. Start them. If they run, stop"
+                " this node and empty its directory. If they are lost, start once with --moved"
+            )
+            logger.warning("%s", message)
+            # No refusal, because they may merely start a moment later.
+            raise UnavailableError(message)
+        return not addresses
 
     async def _check_position(self, position: Position) -> None:
         if await read_position(self._store) != position:
