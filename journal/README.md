@@ -259,6 +259,7 @@ No program can decide these cases. Each entry has the argument.
 
 ## Fixed bugs
 
+- [A replaced machine that returns counts as its successor, and an erased user is served](bugs/replaced-machine-counts-as-its-successor.md)
 - [A second quorum runs beside the cluster, on its archive](bugs/second-cluster-runs-on-one-archive.md)
 - [A move away from an unmounted archive leaves no pointer, and is `healthy`](bugs/archive-move-without-pointer-is-healthy.md)
 - [`score` omits a CSV row whose text is only quotation marks](bugs/score-omits-rows-of-quotes.md)

@@ -323,7 +323,7 @@ class PollGrantor(Request[GrantorUpdate], frozen=True):
     # Every grant of the node's earlier grantor processes has expired.
     has_recovered: bool
     known_min_version: int
-    # See `control/quorum/seat_disks.py`. Empty under `expunge up`, and before 0.9.0.
+    # See `control/nodes/seat_disks.py`. Empty under `expunge up`, and before 0.9.0.
     disk_id: str = ""
 
 

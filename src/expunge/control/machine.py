@@ -27,6 +27,7 @@ from expunge.control.loading import LoadedState, load_state
 from expunge.control.nodes.drain import check_drain
 from expunge.control.nodes.membership import Membership
 from expunge.control.nodes.replaced_volumes import ReplacedVolumeTracker
+from expunge.control.nodes.seat_disks import SeatDiskTracker
 from expunge.control.nodes.trainers import TrainerPool
 from expunge.control.nodes.unread_disks import UnreadDiskTracker
 from expunge.control.nodes.upgrades import SupportedVersions
@@ -105,6 +106,7 @@ class ControlMachine:
         self.grantors = GrantorTracker(self.write_batch, stored, quorum, config.serving)
         self.membership = Membership(self.write_batch, stored, config.cluster, now)
         self.membership.apply_catalog(self.shards.catalog)
+        self.seat_disks = SeatDiskTracker(self.write_batch, stored, self.membership, self.grantors)
         self.replaced_volumes = ReplacedVolumeTracker(self.write_batch, stored, self.membership)
         self.purge = PurgeTracker(self.membership, leader_term)
         self._references = ShardReferenceList(self.shards)
@@ -198,7 +200,9 @@ class ControlMachine:
         if isinstance(request, protocol.PollVersion):
             self.predictors.record_poll(request, now)
         else:
-            self.grantors.record_report(request, now)
+            self.seat_disks.record_poll(request)
+            if self.seat_disks.is_report_counted(request):
+                self.grantors.record_report(request, now)
 
     def advance_serving(self, now: float) -> None:
         self.activation.advance_versions(self.grantors.find_due_version(now), now)
@@ -212,7 +216,9 @@ class ControlMachine:
             return None
         match request:
             case protocol.PollGrantor():
-                self.grantors.record_lease_seconds(request)
+                # Another machine with this name may have granted longer leases.
+                has_recovered = request.has_recovered and self.seat_disks.is_report_counted(request)
+                self.grantors.record_lease_seconds(msgspec.structs.replace(request, has_recovered=has_recovered))
             case protocol.PollJobs():
                 self._handle_trainer_poll(request)
             case protocol.PollSweep():
@@ -450,6 +456,7 @@ class ControlMachine:
         The version comes after all fences, and the erasures last, because they record the version that enforces them.
         """
         self.erasures.report_copied_states(self.unix_time)
+        self.seat_disks.advance_seats(self.shards.catalog.cluster_version, self.now)
         self.publisher.advance_models(self.now, self.unix_time)
         if self.now >= self._timeout_check_time + TIMEOUT_CHECK_INTERVAL_SECONDS:
             self._handle_timeouts()
@@ -470,6 +477,7 @@ class ControlMachine:
         """The state equals that of commit `commit_number`, which landed before `now`."""
         self.erasures.stages.now = now
         is_watermark_needed = self.erasures.handle_commit(commit_number)
+        self.seat_disks.record_commit()
         self._record_serving_state(commit_number, now)
         header = self.header
         self.archive.record_commit(header.ledger_head.sequence, self.versions.header.version, header.change_number, now)

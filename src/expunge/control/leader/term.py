@@ -49,6 +49,7 @@ from expunge.control.leader.report_batches import ReportJobs, apply_reports
 from expunge.control.machine import CommitWatermark, ControlMachine
 from expunge.errors import (
     CatalogChangedError,
+    ConflictError,
     ExpungeError,
     InvariantError,
     NotLeaderError,
@@ -465,6 +466,13 @@ class Leader:
         polls, self._serving_polls = self._serving_polls, []
         for poll in polls:
             is_expired = now >= poll.arrival_time + POLL_SECONDS
+            if not machine.seat_disks.may_get_updates(poll.request):
+                if is_expired:
+                    error = ConflictError(f"the seat of {poll.request.node_name} does not belong to this disk yet")
+                    self._commands.append(SendReply(poll.caller, error))
+                else:
+                    self._serving_polls.append(poll)
+                continue
             # A term's first write to the archive includes its claim.
             update = machine.grantors.answer_poll(
                 poll.request,

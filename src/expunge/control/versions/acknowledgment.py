@@ -147,13 +147,23 @@ class GrantorTracker:
     def get_reported_commit_number(self) -> float:
         return self._find_majority_value(self._committed_record.member_names, lambda report: report.commit_number)
 
+    def get_generation(self) -> int:
+        """Return the highest generation that a grantor may know. It may not be committed yet."""
+        return self._record.generation
+
+    def list_member_names(self) -> tuple[str, ...]:
+        return self._record.member_names
+
+    def list_reported_names(self, min_generation: int) -> set[str]:
+        return {name for name, report in self._reports.items() if report.generation >= min_generation}
+
     def has_handed_over(self, generation: int, now: float) -> bool:
         """Return whether every lease from a generation before `generation`, which is an Applied stage, has expired.
 
         The next change could otherwise give a majority that shares no member with one of the old generation.
         """
         record = self._committed_record
-        return record.generation == generation and now >= self._handover_time + self._get_retention_seconds()
+        return record.generation == generation and now >= self._handover_time + self.get_retention_seconds()
 
     def _find_majority_value(self, names: tuple[str, ...], get_value: Callable[[GrantorReport], int]) -> float:
         """Return the highest value that a majority of `names` has reached in the current generation."""
@@ -164,7 +174,7 @@ class GrantorTracker:
         values = [get_value(report) if report and report.generation == generation else 0 for report in reports]
         return sorted(values)[-compute_majority_size(len(names))] if names else 0
 
-    def _get_retention_seconds(self) -> float:
+    def get_retention_seconds(self) -> float:
         record = self._committed_record
         leases = (record.get_lease_seconds(name) for name in (*record.member_names, *record.old_member_names))
         return compute_retention_seconds(max([self._serving.get_max_lease_seconds(), *leases]))
@@ -177,7 +187,7 @@ class GrantorTracker:
         A long lease merely shrinks with the countdown. It must not require a version minutes before the others do.
         """
         short_seconds = compute_retention_seconds(self._serving.lease_seconds)
-        due_time = now + (short_seconds if self._serving.long_lease_seconds else self._get_retention_seconds())
+        due_time = now + (short_seconds if self._serving.long_lease_seconds else self.get_retention_seconds())
         due_versions = (item.version for item in self._requirements if item.countdown_end_time <= due_time)
         return int(max((version for version in due_versions if version < math.inf), default=NO_VERSION))
 

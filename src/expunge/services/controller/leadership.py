@@ -221,6 +221,7 @@ class Leadership:
         await self._log.commit(command.changes)
         self._commit_durations.append(time.monotonic() - start_time)
         self._handle_event(events.Committed(self._log.position.commit_number))
+        self._quorum_driver.require_generation(self.leader.machine.seat_disks.get_required_generation())
 
     async def _call_ledger(self, command: events.LedgerCommand) -> None:
         event = await execute_ledger_command(self._ledger, command)

@@ -74,6 +74,11 @@ class QuorumDriver:
         quorum = self._view.get_quorum()
         return QuorumProgress(quorum, self._wait_reason if quorum.change else None)
 
+    def require_generation(self, generation: int) -> None:
+        """Start the next step at once if `generation`, which a seat requires, is above the current one."""
+        if generation and generation > self._view.get_quorum().generation:
+            self._has_work.set()
+
     async def handle_removal(
         self, request: RemoveNode, machine: ControlMachine, submit: Callable[[RemoveNode], Awaitable[None]]
     ) -> None:
@@ -173,6 +178,9 @@ class QuorumDriver:
             await self._commit_quorum(
                 stored_data, replace(newest, incarnation=incarnation, history_number=history_number)
             )
+            return None
+        if quorum.generation < (generation := machine.seat_disks.get_required_generation()):
+            await self._commit_quorum(stored_data, replace(quorum, generation=generation))
             return None
         is_first_generation = quorum.generation <= FIRST_QUORUM_GENERATION
         if quorum.get_rank() > self._published_rank:

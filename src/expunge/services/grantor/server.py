@@ -9,6 +9,9 @@ import logging
 import math
 import time
 from collections.abc import Awaitable
+from pathlib import Path
+
+from msgspec.structs import replace
 
 from expunge.config import NodeConfig, ProcessSettings
 from expunge.control.quorum.grantor import Grantor, LeaseReply, RenewLease
@@ -20,6 +23,7 @@ from expunge.services.leader_client import LeaderCaller, LeaderClient
 from expunge.services.pacing import MIN_DELAY_SECONDS
 from expunge.services.pauses import PauseDetector
 from expunge.services.store.concurrency import run_until_stopped
+from expunge.services.store.node_directory import find_disk_id
 from expunge.storage.quorum_view import QuorumView, open_quorum_view
 from expunge.transport.rpc import RpcPool
 from expunge.transport.secrets_file import create_internal_pool, create_internal_server
@@ -33,6 +37,7 @@ POLL_TIMEOUT_SECONDS = 10
 RELAY_DELAY_SECONDS = 1
 RELAY_INTERVAL_SECONDS = 0.25
 RELAY_TIMEOUT_SECONDS = 2
+DISK_CHECK_SECONDS = 1
 URGENT_PAUSE_SHARE = 0.25
 # The time between two reports, over the CPU time of one.
 REPORT_PAUSE_RATIO = 10
@@ -59,6 +64,9 @@ class GrantorService:
         self._grantor = Grantor(node_name, lease_seconds, read_clock(), long_lease_seconds)
         self._lease_seconds = lease_seconds
         self._leader = leader
+        self._disk_id = ""
+        # The leader holds the current poll, which has another id, until it expires.
+        self._has_new_disk = False
         self._direct_update_time = -math.inf
         # The report of the newest poll, and the number of the task that sent it.
         self._report = GrantorReport()
@@ -108,7 +116,8 @@ class GrantorService:
                     await asyncio.sleep(min(pause_seconds, MAX_REPORT_PAUSE_SECONDS))
                 self._may_have_changed.clear()
                 now, start_seconds = read_clock(), time.thread_time()
-                if (report := self._grantor.create_report(now)) != self._report:
+                if (report := self._grantor.create_report(now)) != self._report or self._has_new_disk:
+                    self._has_new_disk = False
                     self._report, self._poller_number = report, self._poller_number + 1
                     tasks.create_task(self._poll_leader(self._poller_number))
                 delay_seconds = self._grantor.find_next_report_time(now) - now
@@ -130,7 +139,7 @@ class GrantorService:
             if self._pauses.get_excess_seconds() > URGENT_PAUSE_SHARE * self._lease_seconds:
                 self._grantor.require_current_leader()
             sent_time = read_clock()
-            poll = self._grantor.create_poll(sent_time)
+            poll = self._create_poll(sent_time)
             self._report = poll.report
             self._may_have_changed.set()
             try:
@@ -144,6 +153,18 @@ class GrantorService:
                 await asyncio.sleep(RETRY_DELAY_SECONDS)
         self._may_have_changed.set()
 
+    def _create_poll(self, now: float) -> PollGrantor:
+        return replace(self._grantor.create_poll(now), disk_id=self._disk_id)
+
+    async def follow_disk(self, node_directory: Path) -> None:
+        """Run until cancelled. The store creates the id, and again after a deletion. A failing disk changes nothing."""
+        while True:
+            if (disk_id := await asyncio.to_thread(find_disk_id, node_directory)) not in ("", self._disk_id):
+                self._disk_id = disk_id
+                self._has_new_disk = True
+                self._may_have_changed.set()
+            await asyncio.sleep(DISK_CHECK_SECONDS if self._disk_id else RETRY_DELAY_SECONDS)
+
     async def follow_generation(self, pool: RpcPool, view: QuorumView) -> None:
         """Run until cancelled. A grantor that cannot reach the leader would otherwise count in no later majority."""
         async with asyncio.TaskGroup() as tasks:
@@ -155,7 +176,7 @@ class GrantorService:
 
     async def _poll_through_peer(self, pool: RpcPool, peer: NodeConfig) -> None:
         sent_time = read_clock()
-        poll = self._grantor.create_poll(sent_time)
+        poll = self._create_poll(sent_time)
         if peer.name != poll.node_name:
             with contextlib.suppress(ExpungeError):
                 call = pool.call(peer.host, peer.get_port("grantor"), RelayGrantorPoll(poll), RELAY_TIMEOUT_SECONDS)
@@ -196,8 +217,10 @@ async def run_grantor(settings: ProcessSettings, stop: asyncio.Event) -> None:
         service = GrantorService(
             node.name, serving.lease_seconds, LeaderClient(pool, settings), serving.long_lease_seconds
         )
+        # The nodes of `expunge up` share one machine, whose ports admit only one grantor for each.
+        jobs = [] if settings.is_local_cluster else [service.follow_disk(Path(settings.node_directory))]
         await run_until_stopped(
-            stop, service.follow_leader(), service.follow_generation(pool, open_quorum_view(settings))
+            stop, *jobs, service.follow_leader(), service.follow_generation(pool, open_quorum_view(settings))
         )
     finally:
         await server.close()

@@ -30,6 +30,13 @@ def load_disk_id(node_directory: Path) -> str:
     return _read_disk_id(node_directory)
 
 
+def find_disk_id(node_directory: Path) -> str:
+    """Return the id that the node's store has created, or an empty string."""
+    with contextlib.suppress(OSError):
+        return _read_disk_id(node_directory)
+    return ""
+
+
 def read_copy_id(node_directory: Path) -> str:
     """Return a value that a mount on another machine preserves, and that no copy of the files does."""
     status = _list_id_paths(node_directory)[0].stat()

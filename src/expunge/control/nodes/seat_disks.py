@@ -1,0 +1,110 @@
+"""Which machine's grantor speaks for each seat of the quorum. It performs no I/O.
+
+A replacement may have its predecessor's name and address, while the predecessor still runs. If both counted as one
+member, two majorities of one generation could share no grantor (I6). So each seat belongs to one disk, and changes
+hands in three stages once the node's store runs on another disk:
+
+| Stage      | Gets updates | Its reports count | Ends when                                                       |
+|------------|--------------|-------------------|-----------------------------------------------------------------|
+| Vacant     | No grantor   | No                | The members that have not reported a later generation are no    |
+|            |              |                   | majority, so the predecessor can take part in no lease.         |
+| Recovering | The new disk | No                | The leases in which the predecessor took part have expired.     |
+| Settled    | The new disk | Yes               |                                                                 |
+
+The predecessor never learns the later generation. See journal/bugs/replaced-machine-counts-as-its-successor.md.
+"""
+
+from collections.abc import Mapping
+
+from msgspec.structs import replace
+
+from expunge.control.nodes.membership import Membership
+from expunge.control.quorum.changes import MIN_MEMBER_COUNT, has_majority
+from expunge.control.state.write_batch import WriteBatch, load_values
+from expunge.control.versions.acknowledgment import GrantorTracker
+from expunge.formats import Message
+from expunge.protocol import PollGrantor
+
+SEAT_DISKS_KEY = "seat-disks"
+SEAT_DISKS_CLUSTER_VERSION = 2
+
+
+class Seat(Message, frozen=True):
+    disk_id: str
+    # Empty once the seat is settled.
+    previous_disk_id: str = ""
+    # The first generation that the predecessor cannot know, while the seat is vacant. Otherwise 0.
+    required_generation: int = 0
+
+
+class SeatDiskTracker:
+    def __init__(
+        self, write_batch: WriteBatch, stored: Mapping[str, bytes], membership: Membership, grantors: GrantorTracker
+    ) -> None:
+        self._write_batch = write_batch
+        self._membership = membership
+        self._grantors = grantors
+        self._seats = self._committed_seats = next(load_values(stored, SEAT_DISKS_KEY, dict[str, Seat]), {})
+        # By name, the disk of the last poll. A seat without a record goes to that disk.
+        self._polled_disk_ids: dict[str, str] = {}
+        # By name, when this leader first saw the seat recovering.
+        self._recovery_start_times: dict[str, float] = {}
+
+    def record_poll(self, request: PollGrantor) -> None:
+        if request.disk_id:
+            self._polled_disk_ids[request.node_name] = request.disk_id
+
+    def may_get_updates(self, request: PollGrantor) -> bool:
+        seats = self._list_seats(request)
+        return all(seat.disk_id == request.disk_id and not seat.required_generation for seat in seats)
+
+    def is_report_counted(self, request: PollGrantor) -> bool:
+        return all(seat == Seat(request.disk_id) for seat in self._list_seats(request))
+
+    def get_required_generation(self) -> int:
+        """Return the generation to which the quorum's record must be raised, even without a change of members."""
+        return max((seat.required_generation for seat in self._committed_seats.values()), default=0)
+
+    def advance_seats(self, cluster_version: int, now: float) -> None:
+        names = self._grantors.list_member_names()
+        # Each majority of two members has both, and a single member has no peer that could tell its machines apart.
+        if cluster_version < SEAT_DISKS_CLUSTER_VERSION or len(names) < MIN_MEMBER_COUNT:
+            names = ()
+        seats = {name: seat for name in names if (seat := self._advance_seat(name, now))}
+        if seats != self._seats:
+            self._seats = seats
+            self._write_batch.save(SEAT_DISKS_KEY, seats)
+
+    def record_commit(self) -> None:
+        self._committed_seats = self._seats
+
+    def _list_seats(self, request: PollGrantor) -> list[Seat]:
+        """A refusal applies at once, and a permission only after its commit."""
+        return [seat for seats in (self._seats, self._committed_seats) if (seat := seats.get(request.node_name))]
+
+    def _advance_seat(self, name: str, now: float) -> Seat | None:
+        if (seat := self._seats.get(name)) is None:
+            return Seat(disk_id) if (disk_id := self._polled_disk_ids.get(name)) else None
+        member = self._membership.members.get(name)
+        if member and member.report and member.record.disk_id != seat.disk_id:
+            previous_disk_id = seat.previous_disk_id if seat.required_generation else seat.disk_id
+            return Seat(member.record.disk_id, previous_disk_id, self._grantors.get_generation() + 1)
+        if seat.required_generation:
+            self._recovery_start_times.pop(name, None)
+            return replace(seat, required_generation=0) if self._is_predecessor_excluded(seat) else seat
+        if seat.previous_disk_id:
+            start_time = self._recovery_start_times.setdefault(name, now)
+            return Seat(seat.disk_id) if now >= start_time + self._grantors.get_retention_seconds() else seat
+        return seat
+
+    def _is_predecessor_excluded(self, seat: Seat) -> bool:
+        names = set(self._grantors.list_member_names())
+        if not (reported_names := self._grantors.list_reported_names(seat.required_generation)):
+            # Nobody can report if every seat is vacant.
+            return all(name in self._seats and self._seats[name].required_generation for name in names)
+        # Predecessors that are a majority by themselves cannot be excluded, so only the other members are awaited.
+        vacant_names = {name for name, item in self._seats.items() if item.required_generation}
+        if names - reported_names <= vacant_names or not has_majority(names - reported_names, names):
+            return True
+        # A disk that is no longer a previous directory was declared destroyed. This ends the wait for a lost member.
+        return all(record.disk_id != seat.previous_disk_id for record in self._membership.previous_directories.values())
