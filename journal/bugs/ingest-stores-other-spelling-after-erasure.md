@@ -26,6 +26,7 @@ Suppressing the record was rejected: among numeric ids it may be another user's,
 
 A gateway reads the stored signs at most once a second while it gets numeric ids. Only ids whose other sign has been stored cost a call to the leader and a lookup. So an erasure of a sign that the
 cluster has never stored refuses nothing. That erasure matches no record, which `erase` reports with exit status 3.
+After a recovery, both signs count as stored until the scan of the ids has finished, which the first numeric ingest starts.
 
 ## Tests
 

@@ -316,7 +316,7 @@ def test_import_finds_the_rows_that_retention_refuses_before_it_sends_any(start_
     valid_rows = [f"{record_id},1,{now}" for record_id in ("stored", "erased", "dated")]
     valid_rows += ["undated,1,undated", f"expired,1,{now - timedelta(200)}"]
     valid_rows += [f"dated,0,{now}", "undated,0,", f"expired,0,{now - timedelta(200)}"]
-    refusals = {"unset,0,1970-01-01 00:00:00": "is before 1970-01-02", "unset,1,": "must be a date"}
+    refusals = {"early,0,1970-01-01 00:00:00": "is before 1970-01-02", "early,1,": "must be a date"}
     for row, reason in refusals.items():
         write_rows([*valid_rows, row])
         for flags in (["--dry-run"], []):
