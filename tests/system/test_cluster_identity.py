@@ -344,6 +344,8 @@ def test_snapshot_at_another_path_waits_for_its_default_archive(start_cluster, t
         archive_directory = tmp_path / "unmounted" / TEMPORARY_ARCHIVE_NAME
         replace_directory(snapshot.data_directory / TEMPORARY_ARCHIVE_NAME, archive_directory)
         snapshot.start("--moved")
+        # The move waits for longer than a request does.
+        wait_until(lambda: "recovery_unaccepted" in list_problem_codes(snapshot))
         assert count_suppressed_records(snapshot, "u1") == 1
 
 
