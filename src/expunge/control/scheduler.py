@@ -4,7 +4,8 @@ In order of priority:
 1. Fence whatever reaches the deadline less a margin.
 2. Keep `min_voting_share` of the non-empty shards voting, and never fence the last voter before the deadline.
    A failed audit overrides both.
-3. Never starve a shard: restart its job for later erasures only for a bounded time.
+3. Never starve a shard: restart its job for later erasures only for a bounded time. A slow job that a fault
+   interrupts resumes on the same records.
 4. Acknowledge as early as 2 and 3 allow, with a reserve of fences for individual erasures. A wave that is about to be
    retrained anyway drops no shard, and steady erasures drop few.
 5. Retrain once for all pending erasures of a shard. New data and purging keep a share of the slots.
@@ -20,7 +21,7 @@ from typing import NamedTuple
 
 from expunge.config import Config
 from expunge.control.quorum.grantor import MAX_CLOCK_DRIFT
-from expunge.control.state.entities import Attempt, Erasure, Shard
+from expunge.control.state.entities import Attempt, Erasure, Shard, StartedRetrain
 from expunge.errors import InvalidInputError
 from expunge.formats import ErasureStatus
 from expunge.protocol import JobKind
@@ -75,6 +76,7 @@ class JobPriority(NamedTuple):
     """The sort key of a shard that waits for a job. The lowest goes first."""
 
     # The sequence of the shard's oldest pending erasure, whose deadline is nearest, or 0 for an urgent shard.
+    # It is -1 if the job resumes from the checkpoints of an interrupted one.
     sequence: int
     # A dropped shard goes first, because its job returns a voter.
     is_voting: bool
@@ -159,6 +161,23 @@ def get_train_attempt(shard: Shard) -> Attempt | None:
     return shard.attempt if shard.attempt is not None and shard.attempt.job.kind == "train" else None
 
 
+def get_started_retrain(shard: Shard) -> StartedRetrain | None:
+    """Return the slow retrain that is running or was interrupted, if its model could still vote (I3)."""
+    retrain = shard.record.started_retrain
+    if retrain is None or not shard.is_promoted or not shard.untrained:
+        return None
+    min_sequence = max(shard.record.required_sequence, shard.untrained[0].sequence)
+    return retrain if retrain.erasure_sequence >= min_sequence else None
+
+
+def get_interrupted_retrain(shard: Shard) -> StartedRetrain | None:
+    return None if get_train_attempt(shard) else get_started_retrain(shard)
+
+
+def can_resume_retrain(shard: Shard) -> bool:
+    return (retrain := get_started_retrain(shard)) is not None and retrain.has_checkpoints
+
+
 # Cancellation
 
 
@@ -178,7 +197,17 @@ def should_cancel_job(shard: Shard, now: float) -> bool:
     job_sequence = attempt.job.snapshot.erasure_sequence
     if job_sequence < shard.record.required_sequence and shard.has_priority:
         return True
+    return should_restart_retrain(shard, job_sequence, now)
+
+
+def should_restart_retrain(shard: Shard, job_sequence: int, now: float) -> bool:
     return shard.untrained[-1].sequence > job_sequence and is_restart_allowed(shard, job_sequence, now)
+
+
+def may_yield_to_resumed_retrain(shard: Shard, attempt: Attempt, now: float) -> bool:
+    """Return whether the retrain `attempt` is so new that cancelling it loses little."""
+    is_new = not attempt.is_adopted and now <= attempt.start_time + MAX_SHORT_JOB_SECONDS
+    return is_new and not attempt.is_reserved and not can_resume_retrain(shard)
 
 
 def is_restart_allowed(shard: Shard, job_sequence: int, now: float) -> bool:
@@ -225,8 +254,10 @@ def get_restart_delay_seconds(shard: Shard, job_sequence: int) -> float:
 
 def _get_max_fence_sequence(shard: Shard) -> int:
     """Return the highest sequence that `shard` can be fenced at without invalidating its job."""
-    attempt = get_train_attempt(shard)
-    return attempt.job.snapshot.erasure_sequence if attempt else shard.unenforced[-1].sequence
+    if attempt := get_train_attempt(shard):
+        return attempt.job.snapshot.erasure_sequence
+    retrain = get_started_retrain(shard)
+    return retrain.erasure_sequence if retrain else shard.unenforced[-1].sequence
 
 
 def list_unenforced_shards(erasure: Erasure) -> list[Shard]:
@@ -287,6 +318,8 @@ def get_job_priority(shard: Shard) -> JobPriority:
     """
     if (backoff := shard.get_backoff("train")).retry_sequence:
         return JobPriority(backoff.retry_sequence, True, backoff.retry_time, shard.record.index)
+    if can_resume_retrain(shard):
+        return JobPriority(-1, shard.is_voting, shard.last_training_time, shard.record.index)
     is_urgent = shard.is_in_wave and shard.has_individual_erasure and not shard.is_voting
     sequence = 0 if is_urgent else shard.untrained[0].sequence
     return JobPriority(sequence, shard.is_voting, shard.last_training_time, shard.record.index)

@@ -13,6 +13,8 @@ Invariants, which `tests/support/invariants.py` checks:
 import math
 from collections.abc import Collection, Iterable, Mapping
 
+from msgspec.structs import replace
+
 from expunge.catalog import Catalog, create_default_catalog
 from expunge.config import Config
 from expunge.control.erasure.tracker import ErasureTracker
@@ -21,13 +23,24 @@ from expunge.control.nodes.attempt_index import list_earlier_attempts
 from expunge.control.nodes.trainers import TRAINER_TIMEOUT_SECONDS, Trainer, TrainerPool
 from expunge.control.scheduler import (
     MAX_DELAY_SECONDS,
+    MAX_SHORT_JOB_SECONDS,
+    can_resume_retrain,
     get_job_timeout_seconds,
     get_restart_delay_seconds,
+    get_started_retrain,
     get_train_attempt,
     is_audit_overdue,
     is_restart_allowed,
 )
-from expunge.control.state.entities import SHARD_PREFIX, Attempt, HeaderRecord, Shard, ShardRecord, get_shard_key
+from expunge.control.state.entities import (
+    SHARD_PREFIX,
+    Attempt,
+    HeaderRecord,
+    Shard,
+    ShardRecord,
+    StartedRetrain,
+    get_shard_key,
+)
 from expunge.control.state.shard_table import CATALOG_KEY, ShardTable
 from expunge.control.state.write_batch import WriteBatch, load_values
 from expunge.control.versions.tracker import VersionTracker
@@ -62,11 +75,14 @@ def load_shards(stored: Mapping[str, bytes], config: Config, now: float) -> Shar
 
 
 def create_snapshot(shard: Shard, kind: JobKind, header: HeaderRecord, ingest: IngestTracker) -> ShardSnapshot:
-    """A train job, a copy job or a reset applies every tombstone. The others must keep the voting model's records."""
+    """A train job, a copy job or a reset applies every tombstone. The others must keep the voting model's records.
+
+    A train job that continues an interrupted retrain leaves later erasures, batches and cutoffs to the next job.
+    """
     record, is_reset = shard.record, kind == "rewrite" and shard.needs_reset
     applies_all_tombstones = is_reset or kind in ("train", "copy")
     cutoff_days = {"train": record.cutoff_day, "copy": header.cutoff_day}
-    return ShardSnapshot(
+    snapshot = ShardSnapshot(
         record.index,
         record.manifest,
         batches=[] if kind == "audit" else ingest.matrix.list_stored_batches(shard),
@@ -80,6 +96,16 @@ def create_snapshot(shard: Shard, kind: JobKind, header: HeaderRecord, ingest: I
         is_reset=is_reset,
         large_entry_sequence=header.large_entry_sequence,
         is_migration=kind == "rewrite" and record.needs_migration,
+    )
+    if kind != "train" or (retrain := get_started_retrain(shard)) is None:
+        return snapshot
+    batch_number = max(retrain.batch_number, record.compacted_batch_number)
+    return replace(
+        snapshot,
+        batches=[batch for batch in snapshot.batches if batch.number <= batch_number],
+        batch_number=batch_number,
+        erasure_sequence=retrain.erasure_sequence,
+        cutoff_day=retrain.cutoff_day,
     )
 
 
@@ -160,11 +186,29 @@ class ShardTransitions:
     def open_attempt(self, shard: Shard, job: Job, now: float) -> Attempt:
         if job.kind == "train":
             shard.retained_model = None
+            self._record_started_retrain(shard, job.snapshot)
         trainer = self._trainers.select_trainer(shard, job, now)
         self._trainers.assign_job(shard, job, trainer)
         shard.attempt = Attempt(job, trainer.id, now)
         self._trainers.attempts.add_attempt(shard, shard.attempt)
         return shard.attempt
+
+    def _record_started_retrain(self, shard: Shard, snapshot: ShardSnapshot) -> None:
+        if shard.is_promoted and shard.untrained and shard.full_training_seconds > MAX_SHORT_JOB_SECONDS:
+            previous = get_started_retrain(shard)
+            is_resumed = previous is not None and previous.erasure_sequence == snapshot.erasure_sequence
+            has_checkpoints = is_resumed and can_resume_retrain(shard) and not snapshot.ignores_checkpoints
+            shard.record.started_retrain = StartedRetrain(
+                snapshot.erasure_sequence, snapshot.batch_number, snapshot.cutoff_day, has_checkpoints
+            )
+            self._save_shard(shard)
+
+    def discard_started_retrain(self, shard: Shard) -> None:
+        """Let the next train job apply every erasure, and fences enforce them meanwhile."""
+        if shard.record.started_retrain is not None:
+            shard.record.started_retrain = None
+            self._trainers.record_closed_shard(shard)
+            self._save_shard(shard)
 
     def request_migration(self, shard: Shard, now: float) -> None:
         """Make a rewrite job due, which stores the shard's objects in the current formats."""
@@ -179,6 +223,7 @@ class ShardTransitions:
 
     def adopt_attempt(self, shard: Shard, job: Job, trainer_id: str, now: float) -> None:
         self._trainers.adopt_job(shard, job, self._trainers.trainers[trainer_id])
+        self._record_started_retrain(shard, job.snapshot)
         shard.attempt = Attempt(job, trainer_id, now, is_adopted=True)
         self._trainers.attempts.add_attempt(shard, shard.attempt)
 
@@ -206,6 +251,8 @@ class ShardTransitions:
             self._keep_only_attempt(shard, shard.attempt)
             self._trainers.release_attempt(shard, shard.attempt)
             self._record_closed_attempt(shard, shard.attempt)
+            if shard.attempt.job.kind == "train" and not can_resume_retrain(shard):
+                self.discard_started_retrain(shard)
             shard.attempt = None
 
     def cancel_job(self, shard: Shard, now: float) -> None:
@@ -213,6 +260,7 @@ class ShardTransitions:
         if attempt := get_train_attempt(shard):
             delay_seconds = get_restart_delay_seconds(shard, attempt.job.snapshot.erasure_sequence)
             shard.backoffs["train"].retry_time = now + delay_seconds
+            self.discard_started_retrain(shard)
         self.close_attempt(shard)
 
     def fail_job_of_other_chain(self, report: JobReport, now: float) -> bool:
@@ -381,6 +429,8 @@ class ShardTransitions:
     def commit_checkpoints(self, shard: Shard, attempt: Attempt, manifest: ObjectReference, now: float) -> None:
         self._keep_only_attempt(shard, attempt)
         attempt.progress_time = now
+        if (retrain := get_started_retrain(shard)) and not attempt.job.snapshot.ignores_checkpoints:
+            shard.record.started_retrain = replace(retrain, has_checkpoints=True)
         shard.record.manifest = manifest
         self._save_shard(shard)
 
@@ -451,6 +501,8 @@ class ShardTransitions:
         backoff.retry_time, backoff.last_failure_time = now + RETRY_DELAY_SECONDS, now
         if attempt.job.kind == "train":
             self._record_training_failure(shard, attempt, now, is_transient)
+            if not is_transient or shard.record.has_failed_training:  # A later erasure may remove the cause.
+                self.discard_started_retrain(shard)
         elif attempt.job.kind == "audit":
             shard.audit_request_time, shard.retained_model = math.inf, None
             attempt_ids = (*shard.failed_audit_attempt_ids, attempt.job.attempt_id)

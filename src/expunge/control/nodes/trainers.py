@@ -253,6 +253,17 @@ class TrainerPool:
             if resources.can_train(ensemble) and not (is_worker and self._are_workers_excluded(kind))
         )
 
+    def count_eligible_slots(self, kind: JobKind, ensemble: EnsembleDefinition, must_be_free: bool = False) -> int:
+        """Return the slots to which such a job may be assigned: the suitable ones, or all if none is suitable."""
+        if self.is_restricted(kind, ensemble):
+            return self.count_suitable_slots(kind, ensemble, must_be_free)
+        return self.count_free_slots(kind) if must_be_free else self.count_slots(kind)
+
+    def is_in_eligible_slot(self, attempt: Attempt, ensemble: EnsembleDefinition) -> bool:
+        """Return whether a train job of `ensemble` may be assigned to the trainer of `attempt`."""
+        trainer = self.trainers.get(attempt.trainer_id)
+        return not self.is_restricted("train", ensemble) or bool(trainer and trainer.resources.can_train(ensemble))
+
     def _get_suitable_trainers(self, job: Job) -> dict[str, dict[str, Trainer]]:
         """Return the free trainers for `job`, by node name and trainer id."""
         free_trainers = self._get_free_trainers(job.kind)
@@ -418,6 +429,10 @@ class TrainerPool:
         self.release_slot(attempt)
         self.attempts.remove_attempt(attempt)
         del self.open_shards[attempt.job.attempt_id]
+        self.record_closed_shard(shard)
+
+    def record_closed_shard(self, shard: Shard) -> None:
+        """Make the dispatcher reconcile the fence and the queues of `shard`, whose job has ended."""
         self._closed_shards[shard] = None
 
     def release_competing_attempt(self, shard: Shard, kept_attempt: Attempt, closed_attempt: Attempt) -> None:

@@ -1,7 +1,9 @@
 """How a new leader takes over its predecessor's train jobs, so that an election does not restart them.
 
 Open attempts are not stored. Instead the trainers offer their jobs, and their recent results, in a short period after
-the takeover. An attempt can be adopted only if no sweep view has closed it, because its objects may otherwise be gone:
+the takeover. Until then, a shard's `started_retrain` keeps avoidable fences from invalidating its slow job.
+
+An attempt can be adopted only if no sweep view has closed it, because its objects may otherwise be gone:
 - A leader that closes an attempt raises its shard's `closed_attempt_id`, which is committed before the next view.
 - A new leader releases no view during the period. At its end, it commits which earlier attempts remain open.
 """
@@ -11,7 +13,7 @@ from collections.abc import Mapping
 from msgspec import Struct
 
 from expunge.control.nodes.trainers import TrainerPool
-from expunge.control.scheduler import should_cancel_job
+from expunge.control.scheduler import can_resume_retrain, get_interrupted_retrain, should_cancel_job
 from expunge.control.shards import ShardTransitions
 from expunge.control.state.entities import HeaderRecord, Shard
 from expunge.control.state.shard_table import ShardTable
@@ -58,6 +60,9 @@ class JobAdopter:
             self.is_adopting, last_id = False, self._last_earlier_attempt_id
             adopted_ids = frozenset(key for key in self._trainers.list_open_attempt_ids() if key <= last_id)
             self._write_batch.save(ADOPTION_KEY, AdoptionRecord(last_id, adopted_ids))
+            for shard in self._shards.promoted:
+                if get_interrupted_retrain(shard) and not can_resume_retrain(shard):
+                    self._transitions.discard_started_retrain(shard)
 
     def end_expired_period(self, now: float) -> None:
         if now >= self._end_time:

@@ -21,7 +21,7 @@ from expunge.control.ingest import MAX_UNCOMPACTED_BATCHES, IngestTracker
 from expunge.control.nodes.trainers import JOB_SLOT_KINDS, SlotKind, TrainerPool
 from expunge.control.scheduling import job_classes
 from expunge.control.scheduling.erasure_load import ErasureLoad
-from expunge.control.scheduling.fair_queue import FairQueue
+from expunge.control.scheduling.fair_queue import FairQueue, Flow
 from expunge.control.scheduling.fences import FencePolicy
 from expunge.control.scheduling.job_classes import ELIGIBLE_CLASSES, JOB_CLASSES, ClusterConditions, JobClass
 from expunge.control.scheduling.pipelines import JobPipelines
@@ -82,7 +82,7 @@ class Dispatcher:
 
     def _create_queue(self, slot_kind: SlotKind) -> FairQueue:
         classes = [job_class for job_class in JOB_CLASSES if JOB_SLOT_KINDS[job_class.kind] == slot_kind]
-        return FairQueue(classes, self.conditions, self._trainers, self._transitions, self._start_job)
+        return FairQueue(classes, self.conditions, self._shards, self._trainers, self._transitions, self._start_job)
 
     def apply_catalog(self) -> None:
         """Call this after a change of the catalog or of the pending promotions, which moves shards between classes."""
@@ -92,7 +92,9 @@ class Dispatcher:
         self._reconcile_time = -math.inf
         self.conditions.wave_shards.clear()
         self._examined_shards: dict[Shard, None] = {}
-        self._resource_waits = ResourceWaits(self._shards, self._trainers)
+        self._resource_waits = ResourceWaits(self._shards, self._trainers, self.conditions, self._get_flow)
+        # A superset of the shards that wait to resume a retrain from its checkpoints.
+        self._interrupted_shards: set[Shard] = set()
         self._transitions.changed_shards.update(dict.fromkeys(self._shards))
         for queue in self._queues.values():
             queue.clear_jobs()
@@ -125,6 +127,11 @@ class Dispatcher:
             self._queue_shard(shard)
         self._fence_erasures(admitted_erasures, is_reconciliation_due)
         self._examine_changed_shards()
+        if is_reconciliation_due:
+            self._free_slots_for_interrupted_retrains()
+        if held_count := self._get_flow(job_classes.RETRAIN).held_count:
+            self._release_jobs()
+            self._queues[SlotKind.TRAINING].preempt_jobs(job_classes.RETRAIN, held_count)
         for shard in self._resource_waits.release_shards():
             self._queue_shard(shard)
         self._pipelines.start_iteration(self._count_waiting_shards(job_classes.RETRAIN))
@@ -146,7 +153,10 @@ class Dispatcher:
         return self._fences.count_nonempty_shards()
 
     def get_backlog(self, job_class: JobClass) -> Mapping[Shard, scheduler.JobPriority]:
-        return self.class_queues[job_class].flows[job_class].backlog
+        return self._get_flow(job_class).backlog
+
+    def _get_flow(self, job_class: JobClass) -> Flow:
+        return self.class_queues[job_class].flows[job_class]
 
     def take_examined_shards(self) -> dict[Shard, None]:
         """Return the shards that have left `changed_shards`, or were queued for an erasure, since the last call."""
@@ -218,7 +228,8 @@ class Dispatcher:
                     self._transitions.close_attempt(shard)
 
     def _count_waiting_shards(self, job_class: JobClass) -> int:
-        return len(self.class_queues[job_class].flows[job_class].waiting) + self._resource_waits.count_shards(job_class)
+        flow = self._get_flow(job_class)
+        return len(flow.waiting) + flow.held_count
 
     def _estimate_remaining_seconds(self) -> float:
         """Return the expected time until every pending erasure is retrained, taking one of their shards as typical."""
@@ -239,7 +250,13 @@ class Dispatcher:
         return {
             shard: None
             for shard in shards
-            if (shard.attempt or not shard.record.model or shard not in wave_shards or shard in individual_shards)
+            if (
+                shard.attempt
+                or shard.record.started_retrain
+                or not shard.record.model
+                or shard not in wave_shards
+                or shard in individual_shards
+            )
             and shard in self._shards
         }
 
@@ -272,6 +289,9 @@ class Dispatcher:
         self._queue_shard(shard)
 
     def _cancel_superseded_job(self, shard: Shard) -> None:
+        retrain = scheduler.get_interrupted_retrain(shard)
+        if retrain and scheduler.should_restart_retrain(shard, retrain.erasure_sequence, self.conditions.now):
+            self._transitions.discard_started_retrain(shard)
         if (attempt := shard.attempt) and scheduler.should_cancel_job(shard, self.conditions.now):
             is_periodic = attempt.job.kind == "rewrite" and shard.is_promoted and self.conditions.are_rewrites_periodic
             if is_periodic and not shard.has_individual_erasure:
@@ -302,6 +322,8 @@ class Dispatcher:
         conditions, attempt = self.conditions, shard.attempt
         self._transitions.changed_shards.pop(shard, None)
         self._examined_shards[shard] = None
+        if attempt is None and scheduler.can_resume_retrain(shard):
+            self._interrupted_shards.add(shard)
         if shard.is_crashing:
             conditions.last_crash_time = max(conditions.last_crash_time, shard.backoffs["train"].last_failure_time)
             if attempt is None:
@@ -321,6 +343,15 @@ class Dispatcher:
                 self.class_queues[job_class].remove_shard(shard, job_class)
 
     # Jobs
+
+    def _free_slots_for_interrupted_retrains(self) -> None:
+        """A restarted trainer may get another job before the old one's timeout, and any trainer during a backoff."""
+        now = self.conditions.now
+        self._interrupted_shards = {
+            shard for shard in self._interrupted_shards if not shard.attempt and scheduler.can_resume_retrain(shard)
+        }
+        if ready_count := sum(now >= shard.get_backoff("train").retry_time for shard in self._interrupted_shards):
+            self._queues[SlotKind.TRAINING].cancel_new_retrains(job_classes.RETRAIN, ready_count)
 
     def _release_jobs(self) -> None:
         while attempts := self._trainers.take_released_attempts():

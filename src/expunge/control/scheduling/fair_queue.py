@@ -5,8 +5,10 @@
    second and slot, and while it has credit it goes before every rank. Such a job is *reserved*: it spends the credit,
    and is never preempted. So every class finishes jobs under any load (P7, P8).
 3. A class that has waited for its `due_seconds` preempts the other jobs of the preemptible classes of higher ranks.
-4. A reserved job keeps the only slot from a lower rank for MAX_YIELD_SECONDS at most, and then runs beside that rank's
+4. A reserved job keeps the last slot from a lower rank for MAX_YIELD_SECONDS at most, and then runs beside that rank's
    jobs. A preemption would keep a long slice from ever finishing, and the leader cannot tell that from a hang.
+
+The shares are of the slots that can train the promoted ensemble, since the others cannot return a voter (P4).
 
 The cost of a call depends on the classes, the free slots and the preempted jobs, and not on the waiting shards.
 """
@@ -16,6 +18,7 @@ import math
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 
+from expunge.catalog import EnsembleDefinition
 from expunge.control import scheduler
 from expunge.control.nodes.trainers import TrainerPool
 from expunge.control.scheduler import JobPriority
@@ -23,6 +26,7 @@ from expunge.control.scheduling.job_classes import ClusterConditions, JobClass
 from expunge.control.scheduling.waiting_shards import WaitingShards, create_arrival_priority
 from expunge.control.shards import ShardTransitions
 from expunge.control.state.entities import Attempt, Shard
+from expunge.control.state.shard_table import ShardTable
 from expunge.protocol import JobKind
 
 
@@ -37,6 +41,8 @@ class Flow:
     # The jobs that occupy a slot, oldest first, with the priorities that they had in the queue.
     running: dict[Attempt, tuple[Shard, JobPriority]] = field(default_factory=dict)
     reserved_count: int = 0
+    # The ready shards that wait outside the queue for a suitable slot (`resource_waits.py`).
+    held_count: int = 0
     # The class's weight as a number of slots.
     slot_share: float = 0
     # Infinite while the class has not yielded.
@@ -46,18 +52,24 @@ class Flow:
     is_served: bool = False
     last_start_number: int = 0
 
+    @property
+    def has_ready_shards(self) -> bool:
+        return bool(self.backlog or self.held_count)
+
 
 class FairQueue:
     def __init__(
         self,
         job_classes: Iterable[JobClass],
         conditions: ClusterConditions,
+        shards: ShardTable,
         trainers: TrainerPool,
         transitions: ShardTransitions,
         start_job: Callable[[Shard, JobClass], Attempt | None],
     ) -> None:
         """`start_job` is called while a slot is free. It returns None if the shard is no longer ready."""
         self._conditions = conditions
+        self._shards = shards
         self._trainers = trainers
         self._transitions = transitions
         self._start_job = start_job
@@ -109,7 +121,8 @@ class FairQueue:
         self._running_flows.clear()
         self._ending_jobs.clear()
         for flow in self.flows.values():
-            flow.waiting, flow.running, flow.reserved_count = WaitingShards(self._trainers), {}, 0
+            flow.waiting, flow.running = WaitingShards(self._trainers), {}
+            flow.reserved_count = flow.held_count = 0
             flow.backlog.clear()
 
     def release_job(self, attempt: Attempt) -> None:
@@ -122,7 +135,7 @@ class FairQueue:
         if (flow := self._running_flows.get(attempt)) is None:
             return
         shard, _ = self._remove_running_job(flow, attempt)
-        flow.is_served |= attempt.is_reserved or not (flow.backlog or flow.running)
+        flow.is_served |= attempt.is_reserved or not (flow.has_ready_shards or flow.running)
         self._preemptible_limit += flow.job_class.is_preemptible
         is_ending = shard.attempt is attempt and attempt.result is None
         if is_ending and flow.job_class.is_preemptible and flow.job_class.yields_to_wave and not attempt.is_reserved:
@@ -141,6 +154,15 @@ class FairQueue:
 
     # Credit
 
+    def _get_promoted_ensemble(self) -> EnsembleDefinition:
+        return self._shards.ensembles[self._shards.catalog.promoted_id]
+
+    def _count_shared_slots(self, kind: JobKind) -> int:
+        slot_count = self._trainers.count_slots(kind)
+        if kind == "rewrite":
+            return slot_count
+        return min(slot_count, self._trainers.count_eligible_slots("train", self._get_promoted_ensemble()))
+
     def advance_time(self) -> None:
         """Call this first in an iteration, while the flows still describe the time since the last one."""
         last_time, self._now = self._now, self._conditions.now
@@ -148,13 +170,13 @@ class FairQueue:
             if self._now > flow.due_time:
                 elapsed_seconds = self._now - max(last_time, flow.due_time)
                 flow.credit_seconds += elapsed_seconds * (flow.slot_share - flow.reserved_count)
-                if not flow.backlog and len(flow.running) == flow.reserved_count:
+                if not flow.has_ready_shards and len(flow.running) == flow.reserved_count:
                     flow.credit_seconds = min(flow.credit_seconds, 0)
 
     def _record_yield(self, flow: Flow) -> None:
         if flow.due_time == math.inf:
             due_seconds = flow.job_class.due_seconds
-            if flow.job_class.is_preemptible and self._trainers.count_slots(flow.job_class.kind) == 1:
+            if flow.job_class.is_preemptible and self._count_shared_slots(flow.job_class.kind) == 1:
                 due_seconds = max(due_seconds, scheduler.MAX_YIELD_SECONDS)
             flow.due_time, flow.is_served = self._conditions.now + due_seconds, False
 
@@ -162,7 +184,7 @@ class FairQueue:
         """A class that is served and delays nobody loses its credit or its debt, and is no longer due."""
         contended_rank = started_rank = math.inf
         for flow in flows:
-            if flow.waiting and self._count_allowed_starts(flow) > 0:
+            if (flow.waiting or flow.held_count) and self._count_allowed_starts(flow) > 0:
                 contended_rank = min(contended_rank, flow.job_class.rank)
             if flow.last_start_number > first_start_number:
                 started_rank = min(started_rank, flow.job_class.rank)
@@ -171,17 +193,21 @@ class FairQueue:
             is_contended = is_held or contended_rank < rank or len(flow.backlog) > len(flow.waiting)
             if flow.is_served and not is_contended:
                 flow.due_time, flow.credit_seconds, flow.is_served = math.inf, 0, False
-            if flow.backlog and len(flow.running) < flow.slot_share and (is_contended or started_rank < rank):
+            is_below_share = flow.has_ready_shards and len(flow.running) < flow.slot_share
+            if is_below_share and (is_contended or started_rank < rank):
                 self._record_yield(flow)
 
     # Starting jobs
 
+    def _list_active_flows(self) -> list[Flow]:
+        return [flow for flow in self.flows.values() if flow.has_ready_shards or flow.running]
+
     def start_jobs(self) -> None:
-        flows = [flow for flow in self.flows.values() if flow.backlog or flow.running]
+        flows = self._list_active_flows()
         first_start_number = next(self._start_numbers)
         total_weight = max(1, sum(flow.job_class.weight for flow in flows))
         for flow in flows:
-            flow.slot_share = flow.job_class.weight / total_weight * self._trainers.count_slots(flow.job_class.kind)
+            flow.slot_share = flow.job_class.weight / total_weight * self._count_shared_slots(flow.job_class.kind)
             if flow.job_class.rank and not flow.job_class.due_seconds:
                 self._record_yield(flow)
         due_flows = [flow for flow in flows if self._now >= flow.due_time and flow.credit_seconds >= 0]
@@ -195,7 +221,7 @@ class FairQueue:
                 continue
             may_preempt = self._now >= flow.waiting.get_first_queue_time() + flow.job_class.due_seconds
             if may_preempt:
-                self._preempt_jobs(flow, min(max_count, len(flow.waiting)), flows)
+                self.preempt_jobs(flow.job_class, min(max_count, len(flow.waiting)))
             if len(self._start_waiting_jobs(flow, max_count)) < max_count and flow.waiting and may_preempt:
                 blocking_rank = min(blocking_rank, flow.job_class.rank)  # It waits for a slot beside its data.
         self._update_due_times(flows, first_start_number)
@@ -222,7 +248,7 @@ class FairQueue:
     def _count_reservable_slots(self, flows: list[Flow]) -> int:
         """Return the slots that the preemptible classes may reserve together. One remains for the lowest rank."""
         slot_share = sum(flow.slot_share for flow in flows if flow.job_class.is_preemptible)
-        return min(math.ceil(slot_share), len(self._trainers.trainers) - 1)
+        return min(math.ceil(slot_share), self._count_shared_slots("train") - 1)
 
     def _start_reserved_jobs(self, flow: Flow, flows: list[Flow]) -> None:
         job_class = flow.job_class
@@ -277,25 +303,45 @@ class FairQueue:
 
     # Preemption
 
-    def _preempt_jobs(self, flow: Flow, slot_count: float, flows: list[Flow]) -> None:
-        """Free up to `slot_count` slots for `flow`. A class with a delay leaves the others their share."""
-        job_class, trainers = flow.job_class, self._trainers
-        if trainers.count_free_slots(job_class.kind) >= slot_count:
+    def cancel_new_retrains(self, job_class: JobClass, slot_count: int) -> None:
+        """Free up to `slot_count` slots, by cancelling jobs of `job_class` that have only just started."""
+        for attempt, (shard, _) in reversed(list(self.flows[job_class].running.items())):
+            if self._count_usable_slots(job_class) >= slot_count:
+                return
+            is_running = shard.attempt is attempt and attempt.result is None
+            if is_running and scheduler.may_yield_to_resumed_retrain(shard, attempt, self._now):
+                self._transitions.close_attempt(shard)
+
+    def _count_usable_slots(self, job_class: JobClass) -> int:
+        """The jobs of rank 0 are those of the promoted ensemble."""
+        if job_class.rank:
+            return self._trainers.count_free_slots(job_class.kind)
+        return self._trainers.count_eligible_slots(job_class.kind, self._get_promoted_ensemble(), must_be_free=True)
+
+    def _is_in_shared_slot(self, attempt: Attempt) -> bool:
+        return self._trainers.is_in_eligible_slot(attempt, self._get_promoted_ensemble())
+
+    def preempt_jobs(self, job_class: JobClass, slot_count: float) -> None:
+        """Free up to `slot_count` slots for `job_class`. A class with a delay leaves the others their share."""
+        if self._count_usable_slots(job_class) >= slot_count:
             return
+        flows = self._list_active_flows()
         kept_count = self._count_reservable_slots(flows) if job_class.due_seconds else 0
         for shard, attempt in self._iterate_preemptible_jobs(job_class.rank, flows):
-            if trainers.count_free_slots(job_class.kind) >= slot_count or _count_preemptible_jobs(flows) <= kept_count:
+            if self._count_usable_slots(job_class) >= slot_count or _count_preemptible_jobs(flows) <= kept_count:
                 break
+            if not job_class.rank and not self._is_in_shared_slot(attempt):
+                continue
             self.requeue_job(attempt)
             self._transitions.close_attempt(shard)
             if job_class.due_seconds:
                 self._preemptible_limit = _count_preemptible_jobs(flows)
                 self._limit_end_time = self._now + scheduler.MAX_YIELD_SECONDS
-        if not job_class.rank and trainers.count_free_slots(job_class.kind) < slot_count:
+        if not job_class.rank and self._count_usable_slots(job_class) < slot_count:
             while self._ending_jobs:  # Their queued writes would share the disks with the wave.
                 self._transitions.close_attempt(self._ending_jobs.popitem()[1])
-        if len(trainers.trainers) == 1 and self._now >= self._reservation_time + scheduler.MAX_YIELD_SECONDS:
-            self._overcommit_slot(job_class.rank)
+        if self._now >= self._reservation_time + scheduler.MAX_YIELD_SECONDS:
+            self._overcommit_slots(job_class.rank, flows)
 
     def _iterate_preemptible_jobs(self, rank: int, flows: list[Flow]) -> Iterator[tuple[Shard, Attempt]]:
         """Yield the jobs of the highest rank first, and of those the newest, which loses the least work."""
@@ -308,10 +354,20 @@ class FairQueue:
         ]
         return ((shard, attempt) for _, _, shard, attempt in sorted(jobs, key=lambda job: job[:2], reverse=True))
 
-    def _overcommit_slot(self, rank: int) -> None:
-        for attempt, flow in self._running_flows.items():
-            if flow.job_class.is_preemptible and flow.job_class.rank > rank and attempt not in self.overcommitted_jobs:
-                self.overcommitted_jobs[attempt], _ = flow.running[attempt]
+    def _overcommit_slots(self, rank: int, flows: list[Flow]) -> None:
+        """Rule 4. The jobs can hold every slot if there is only one, or if the other trainers have left."""
+        if _count_preemptible_jobs(flows) < (slot_count := self._count_shared_slots("train")):
+            return
+        shards = {
+            attempt: shard
+            for flow in flows
+            if flow.job_class.is_preemptible and flow.job_class.rank > rank
+            for attempt, (shard, _) in flow.running.items()
+            if self._is_in_shared_slot(attempt)
+        }
+        for attempt, shard in shards.items() if len(shards) >= slot_count else ():
+            if attempt not in self.overcommitted_jobs:
+                self.overcommitted_jobs[attempt] = shard
                 self._trainers.release_slot_early(attempt)
 
 

@@ -60,6 +60,15 @@ class HeaderRecord(Struct, array_like=True):
     large_entry_sequence: int = 0
 
 
+class StartedRetrain(Struct, array_like=True, frozen=True):
+    """The positions in the snapshot of a slow retrain. An attempt with the same ones resumes from its checkpoints."""
+
+    erasure_sequence: int
+    batch_number: int
+    cutoff_day: int
+    has_checkpoints: bool = False
+
+
 class ShardRecord(Struct, array_like=True):
     index: int
     manifest: ObjectReference | None = None
@@ -102,6 +111,8 @@ class ShardRecord(Struct, array_like=True):
     has_unarchived_expiry: bool = False
     # The last reset removed the records that were erased through this sequence, without counting them.
     reset_sequence: int = 0
+    # It outlasts the attempt's trainer and leader. Read it through `scheduler.get_started_retrain`.
+    started_retrain: StartedRetrain | None = None
 
 
 class ErasureRecord(Struct, array_like=True, gc=False):
