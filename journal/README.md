@@ -259,6 +259,8 @@ No program can decide these cases. Each entry has the argument.
 
 ## Fixed bugs
 
+- [An unpromoted ensemble takes every slot that can train the promoted one](bugs/scheduler-second-ensemble-takes-suitable-slots.md)
+- [A failover or a rolling restart discards a wave's slow retrains, and the deadline empties the vote](bugs/scheduler-faults-discard-slow-retrains.md)
 - [A replaced machine that returns counts as its successor, and an erased user is served](bugs/replaced-machine-counts-as-its-successor.md)
 - [A second quorum runs beside the cluster, on its archive](bugs/second-cluster-runs-on-one-archive.md)
 - [A move away from an unmounted archive leaves no pointer, and is `healthy`](bugs/archive-move-without-pointer-is-healthy.md)

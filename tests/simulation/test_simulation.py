@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pytest
 
+from expunge.control import shards
 from tests.simulation.checker import ViolationError
 from tests.simulation.cluster import FIRST_GRANTOR_SEED, LONG_LEASE_SEEDS
 from tests.simulation.ensembles import FIRST_ENSEMBLE_SEED
@@ -21,6 +22,7 @@ SEED_COUNT = 2000
 SEEDS_PER_TEST = 200
 ENSEMBLE_SEED_COUNT = 30
 GRANTOR_SEED_COUNT = 100
+RESUMPTION_SEED_COUNT = 100
 MAX_DETECTION_SEEDS = 2000
 EXPECTED_PATHS = {
     "acknowledged",
@@ -67,6 +69,15 @@ def test_promises_hold_while_grantors_restart_and_the_quorum_changes():
     for seed in range(FIRST_GRANTOR_SEED, FIRST_GRANTOR_SEED + GRANTOR_SEED_COUNT):
         counters += run_seed(seed).checker.counters
     assert counters.keys() >= {"quorum change", "takeover", "upgrade"}
+
+
+def test_promises_hold_while_interrupted_retrains_resume(monkeypatch):
+    """Few simulated jobs are slow enough for that, so every retrain counts as slow."""
+    monkeypatch.setattr(shards, "MAX_SHORT_JOB_SECONDS", 0)
+    counters = Counter()
+    for seed in range(RESUMPTION_SEED_COUNT):
+        counters += run_seed(seed).checker.counters
+    assert counters.keys() >= {"resumed retrain", "adopted job"}
 
 
 def test_promises_hold_with_a_long_lease():

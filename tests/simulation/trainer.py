@@ -78,6 +78,8 @@ class Trainer(LeaderCaller):
         if job.kind == "rewrite" and snapshot.ignores_checkpoints:
             keys.pop("checkpoint", None)
         if job.kind == "train":
+            if snapshot.erasure_sequence < snapshot.ledger_head.sequence:
+                self.checker.counters["resumed retrain"] += 1
             keys["checkpoint"] = await self._train_slices(job, old_keys, remaining_rows, training_seconds)
             if remaining_rows:
                 references.append(self._create_object(job, "model", remaining_rows))

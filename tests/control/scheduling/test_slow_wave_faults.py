@@ -1,4 +1,4 @@
-"""P4: a wave of slow retrains keeps a voter through its deadline, whatever interrupts the jobs or competes with them."""
+"""P4: a wave of slow retrains keeps a voter through its deadline, under faults and beside another ensemble."""
 
 import math
 
