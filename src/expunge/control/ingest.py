@@ -238,7 +238,8 @@ class IngestTracker:
     def mark_urgent_batches(self, purge_sequence: int) -> list[Shard]:
         """Mark the batches that a rewrite job must compact, and return the shards whose first batch is newly marked.
 
-        The older half is compacted before MAX_UNCOMPACTED_BATCHES. One below `purge_sequence` delays a purge.
+        The older half is compacted before MAX_UNCOMPACTED_BATCHES. One below `purge_sequence` delays a purge. Every
+        earlier one is marked with it, because a shard examines only its first batch, whose sequence may be higher.
         """
         count, limit = len(self.batches), MAX_UNCOMPACTED_BATCHES
         # The compaction of an import's batches rewrites most segments, so it starts as late as possible.
@@ -247,7 +248,10 @@ class IngestTracker:
         excess_count = max(excess_count, bisect_right(list(self.batches), self._last_compacting_number))
         excess = list(filterfalse(attrgetter("is_excess"), islice(self.batches.values(), excess_count)))
         unmarked = list(filterfalse(attrgetter("delays_purge"), self.batches.values())) if purge_sequence else []
-        delaying = list(compress(unmarked, map(purge_sequence.__gt__, map(_get_filtered_sequence, unmarked))))
+        sequences = map(_get_filtered_sequence, unmarked)
+        delaying = unmarked[
+            : max(compress(range(1, len(unmarked) + 1), map(purge_sequence.__gt__, sequences)), default=0)
+        ]
         for batch in excess:
             batch.is_excess = True
         for batch in delaying:

@@ -4,6 +4,7 @@ import pytest
 
 from expunge import protocol
 from expunge.control.ingest import MAX_BATCH_USER_COUNT
+from tests.control.scheduling.test_job_failures import run_jobs
 from tests.support.control import ControlDriver
 
 ERASED_PREFIX = 7
@@ -58,4 +59,14 @@ def test_new_leader_assumes_that_a_batch_holds_any_user():
     purge_shard(driver, 0)
     assert driver.get_state(erasure_id) == "retrained"
     purge_shard(driver, 1)
+    assert driver.get_state(erasure_id) == "purged"
+
+
+def test_failing_shard_compacts_a_batch_that_delays_a_purge_behind_one_that_does_not():
+    driver = ControlDriver(trainer_count=4)
+    driver.ingest_batch([0], user_prefixes=[5])
+    driver.ingest_batch([0, 1], user_prefixes=[6, ERASED_PREFIX])
+    erasure_id = driver.erase(1, user_prefix=ERASED_PREFIX)
+    run_jobs(driver, lambda trainer, job: job.kind == "train" and job.snapshot.shard_index == 0, 10)
+    driver.sweep_nodes()
     assert driver.get_state(erasure_id) == "purged"
