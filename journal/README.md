@@ -259,6 +259,8 @@ No program can decide these cases. Each entry has the argument.
 
 ## Fixed bugs
 
+- [A shard that does not train blocks every purge, because only its first batch is examined](bugs/ingest-earlier-batch-blocks-purge.md)
+- [An ingest that is stored gets 429, which means that nothing was applied](bugs/gateway-stored-request-gets-429.md)
 - [An unpromoted ensemble takes every slot that can train the promoted one](bugs/scheduler-second-ensemble-takes-suitable-slots.md)
 - [A failover or a rolling restart discards a wave's slow retrains, and the deadline empties the vote](bugs/scheduler-faults-discard-slow-retrains.md)
 - [A replaced machine that returns counts as its successor, and an erased user is served](bugs/replaced-machine-counts-as-its-successor.md)

@@ -9,7 +9,7 @@ import pyarrow as pa
 import pytest
 
 from expunge.config import EnsembleConfig
-from expunge.errors import OverloadedError
+from expunge.errors import AttemptClosedError, OverloadedError, UnavailableError
 from expunge.protocol import OpenIngest
 from expunge.services.gateway import ingest
 from expunge.services.gateway.ingest import Ingestor
@@ -33,3 +33,13 @@ async def test_arrow_body_is_bulk_only_if_large(monkeypatch, row_count, expected
     task.cancel()
     expected_count = 1 + expected_is_bulk * ingest.MAX_BULK_WAIT_COUNT
     assert leader.call.await_args_list == [call(OpenIngest(expected_is_bulk))] * expected_count
+
+
+@pytest.mark.parametrize("is_bulk", [False, True])
+async def test_ingest_whose_first_commit_may_have_landed_is_not_reported_as_refused(monkeypatch, is_bulk):
+    """A new leader answers a repeated commit with AttemptClosedError, whether or not the first one landed."""
+    ingestor = Ingestor(SimpleNamespace(ensemble=EnsembleConfig()), AsyncMock(), AsyncMock())
+    errors = [AttemptClosedError("closed"), OverloadedError("refused")]
+    monkeypatch.setattr(ingestor, "_commit_batch", AsyncMock(side_effect=errors))
+    with pytest.raises(UnavailableError, match="may be stored"):
+        await ingestor._ingest_tables([pa.table({"user_id": ["ann"]})], is_bulk)

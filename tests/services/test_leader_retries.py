@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from expunge import formats, protocol
 from expunge.catalog import create_default_catalog
 from expunge.config import NodeConfig, ProcessSettings
-from expunge.errors import ClusterReplacedError, NotLeaderError, UnavailableError
+from expunge.errors import CatalogChangedError, ClusterReplacedError, NotLeaderError, OverloadedError, UnavailableError
 from expunge.services import leader_client
 from expunge.services.gateway.erasure_requests import ErasureTargets
 from expunge.services.gateway.erasures import ErasureService
@@ -112,3 +112,17 @@ async def test_call_to_a_frozen_leader_fails_as_soon_as_a_standby_knows_of_a_rep
     leader = LeaderClient(SimpleNamespace(call=call_controller), settings)
     with pytest.raises(ClusterReplacedError):
         await asyncio.wait_for(leader.call(protocol.GetLedgerHead()), WAIT_SECONDS)
+
+
+@pytest.mark.parametrize("refusal_type", [OverloadedError, CatalogChangedError])
+@pytest.mark.parametrize("is_reply_lost", [False, True])
+async def test_erasure_is_refused_only_if_no_earlier_call_may_have_stored_it(settings, refusal_type, is_reply_lost):
+    errors = [refusal_type("refused"), *[UnavailableError("no reply")] * is_reply_lost]
+
+    async def call_controller(host, port, request, timeout_seconds):
+        if isinstance(request, protocol.ProbeLeader):
+            return create_identity(settings)
+        raise errors.pop()
+
+    with pytest.raises(UnavailableError if is_reply_lost else refusal_type, match="refused"):
+        await LeaderClient(SimpleNamespace(call=call_controller), settings).call(protocol.SubmitErasures([]))

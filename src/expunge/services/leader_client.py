@@ -8,8 +8,15 @@ from functools import partial
 from typing import Protocol
 
 from expunge.config import NodeConfig, ProcessSettings
-from expunge.errors import ClusterReplacedError, NotLeaderError, RolledBackError, UnavailableError
-from expunge.protocol import GetClusterStatus, ProbeLeader, Reply, Request
+from expunge.errors import (
+    CatalogChangedError,
+    ClusterReplacedError,
+    NotLeaderError,
+    OverloadedError,
+    RolledBackError,
+    UnavailableError,
+)
+from expunge.protocol import GetClusterStatus, ProbeLeader, Reply, Request, SubmitErasures
 from expunge.services.identity import check_identity, create_identity, describe_object_store
 from expunge.services.shared_reads import SharedReads
 from expunge.storage.quorum_view import open_quorum_view
@@ -54,16 +61,23 @@ class LeaderClient:
     async def call_with_factory(self, create_request: Callable[[], Request[Reply]], timeout_seconds: float) -> Reply:
         """Like `call`, for a request that states an elapsed time and must be created anew for each attempt."""
         loop = asyncio.get_running_loop()
-        deadline = loop.time() + timeout_seconds
+        deadline, submission_count = loop.time() + timeout_seconds, 0
         while True:
             try:
                 leader = self._leader or await self._find_leader()
                 remaining_seconds = max(deadline - loop.time(), PROBE_TIMEOUT_SECONDS)
                 if not isinstance(request := create_request(), GetClusterStatus):
+                    submission_count += isinstance(request, SubmitErasures)
                     return await self._call_leader(leader, request, remaining_seconds)
                 read_status = partial(self._read_status, leader, request, remaining_seconds)
                 status: Reply = await self._status_reads.join_read((request, timeout_seconds), read_status)
                 return status
+            except (OverloadedError, CatalogChangedError) as error:
+                if submission_count > 1:  # These errors state that nothing was applied.
+                    raise UnavailableError(
+                        f"the erasure may be stored, and its repetition was refused: {error}"
+                    ) from error
+                raise
             except RolledBackError:
                 # The delay keeps callers that retry in a loop from spinning.
                 await asyncio.sleep(PROBE_TIMEOUT_SECONDS)

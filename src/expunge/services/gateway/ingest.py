@@ -213,10 +213,18 @@ class Ingestor:
 
     async def _ingest_tables(self, tables: list[pa.Table], is_bulk: bool = False) -> list[StoredTable]:
         # The data is a set, so a batch whose commit was not confirmed can be written again.
-        for _ in range(MAX_ATTEMPTS):
-            with contextlib.suppress(AttemptClosedError):
+        for attempt_index in range(MAX_ATTEMPTS):
+            try:
                 batch, batch_number = await self._commit_batch(concatenate_records(tables), is_bulk)
                 return _split_results(tables, batch, batch_number)
+            except AttemptClosedError:
+                continue
+            except (OverloadedError, DiskFullError) as error:
+                if attempt_index:  # The caller would take either for a refusal, and the closed attempt may have landed.
+                    raise UnavailableError(
+                        f"the records may be stored, and their repetition failed: {error}"
+                    ) from error
+                raise
         raise UnavailableError(f"the leader closed {MAX_ATTEMPTS} ingest attempts in a row")
 
     async def _open_attempt(self, is_bulk: bool) -> IngestAttempt:
