@@ -240,6 +240,7 @@ before the split into subpackages.
 
 ## Open bugs
 
+- [An unreadable segment of an unpromoted ensemble blocks purges](bugs/jobs-unreadable-unpromoted-shard.md)
 - [A paused original's late write of several entries stops its replacement's next start](bugs/identity-late-entries-fork-the-archive.md)
 - [Behind nginx, an ingest without two stores reports a timeout of the gateways](bugs/nginx-ingest-hides-store-loss.md)
 - [Predictions stop if grantors restart while no leader can commit](bugs/serving-restarted-grantors.md)
@@ -259,6 +260,8 @@ No program can decide these cases. Each entry has the argument.
 
 ## Fixed bugs
 
+- [Erasures that keep arriving for a few shards starve every other shard](bugs/scheduler-urgent-shards-starve-others.md)
+- [A shard whose train jobs fail or hang blocks purges](bugs/jobs-failing-shard-blocks-purges.md)
 - [A shard that does not train blocks every purge, because only its first batch is examined](bugs/ingest-earlier-batch-blocks-purge.md)
 - [An ingest that is stored gets 429, which means that nothing was applied](bugs/gateway-stored-request-gets-429.md)
 - [An unpromoted ensemble takes every slot that can train the promoted one](bugs/scheduler-second-ensemble-takes-suitable-slots.md)

@@ -19,7 +19,8 @@ stores too. It still moves the retry behind later erasures, so that a shard with
 
 ## Cost
 
-An unpromoted shard whose train jobs always raise that error, while a reset would not, delays purges until its ensemble is deleted.
+An unpromoted shard whose train jobs always raised that error, while a reset would not, delayed purges until its ensemble was deleted.
+[That is fixed](jobs-failing-shard-blocks-purges.md).
 
 ## Tests
 

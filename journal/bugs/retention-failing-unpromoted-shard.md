@@ -23,7 +23,7 @@ A pending expiry also makes a reset due, and a reset removes expired and superse
 ## Cost
 
 A failing unpromoted shard loses its model at the next cutoff, as it does at an erasure. A job's snapshot has the new field
-`is_reset`. A promoted shard whose training fails still applies a cutoff only after its repair.
+`is_reset`. A promoted shard whose training fails applies a cutoff only after its repair, or once it has left the vote.
 
 ## Tests
 

@@ -502,7 +502,7 @@ class ControlMachine:
     def _handle_timeouts(self) -> None:
         self._timeout_check_time = self.now
         self.transitions.remove_timed_out_trainers(self.now)
-        self.transitions.fail_hung_jobs(self.now)
+        self.transitions.fail_hung_jobs(self.config, self.now)
         self.trainers.reconcile_trainers(self.now)
         self.adopter.end_expired_period(self.now)
         self.predictors.remove_timed_out_predictors(self.now)

@@ -75,7 +75,7 @@ MAX_INGEST_JOBS_PER_SECOND = 175
 class JobPriority(NamedTuple):
     """The sort key of a shard that waits for a job. The lowest goes first."""
 
-    # The sequence of the shard's oldest pending erasure, whose deadline is nearest, or 0 for an urgent shard.
+    # The sequence of the shard's oldest pending erasure, whose deadline is nearest, or a lower one for an urgent shard.
     # It is -1 if the job resumes from the checkpoints of an interrupted one.
     sequence: int
     # A dropped shard goes first, because its job returns a voter.
@@ -238,8 +238,13 @@ def get_job_timeout_seconds(shard: Shard, kind: JobKind) -> float:
     return _get_first_job_timeout_seconds(shard) * 2.0 ** shard.backoffs[kind].timeout_count
 
 
-def get_overcommitted_job_timeout_seconds(config: Config, shard: Shard) -> float:
-    """Return the timeout of a job that shares the only slot with promoted retrains. It never doubles."""
+def is_purge_delayed_by_unpromoted_job(shard: Shard) -> bool:
+    has_delayed_purge = bool(shard.unclean) or (shard.first_batch is not None and shard.first_batch.delays_purge)
+    return has_delayed_purge and not shard.is_promoted and get_train_attempt(shard) is not None
+
+
+def get_fixed_job_timeout_seconds(config: Config, shard: Shard) -> float:
+    """Return the timeout of a job that delays a purge, or shares a slot with promoted retrains. It never doubles."""
     return max(_get_first_job_timeout_seconds(shard), config.erasure.deadline_seconds / 2)
 
 
@@ -313,7 +318,8 @@ def select_early_fences(erasure: Erasure, max_count: int) -> list[Fence]:
 def get_job_priority(shard: Shard) -> JobPriority:
     """A dropped shard of a wave is urgent if it also has an individual erasure.
 
-    That user may be older than the wave's accounts, which makes the shard's job the longest of the wave.
+    That user may be older than the wave's accounts, which makes the shard's job the longest of the wave. It
+    overtakes only the erasures that have arrived since its last job, so a stream of them starves no other shard (P7).
     A shard whose training keeps failing goes behind the erasures that its last attempt preceded in the queue (P7).
     """
     if (backoff := shard.get_backoff("train")).retry_sequence:
@@ -321,7 +327,7 @@ def get_job_priority(shard: Shard) -> JobPriority:
     if can_resume_retrain(shard):
         return JobPriority(-1, shard.is_voting, shard.last_training_time, shard.record.index)
     is_urgent = shard.is_in_wave and shard.has_individual_erasure and not shard.is_voting
-    sequence = 0 if is_urgent else shard.untrained[0].sequence
+    sequence = shard.record.trained_sequence if is_urgent else shard.untrained[0].sequence
     return JobPriority(sequence, shard.is_voting, shard.last_training_time, shard.record.index)
 
 

@@ -2,8 +2,8 @@
 
 Invariants, which `tests/support/invariants.py` checks:
 - `clean_sequence` <= `trained_sequence` <= `required_sequence`, and none of them ever falls. A train job raises
-  `trained_sequence`. So does the reset of an unpromoted shard whose training fails, which leaves it without a model and
-  without checkpoints, so that it delays no purge.
+  `trained_sequence`. So does the reset of a shard whose training fails, which leaves it without a model and without
+  checkpoints, so that it delays no purge. A promoted shard is reset only while it is out of the vote.
 - I3: a shard votes only with a model whose `erasure_sequence` is at least `required_sequence`.
 - Only a shard's `attempt` can change its manifest or its model. A `speculative_attempt` has the same records and
   tombstones. Whichever of the two reports first becomes the `attempt`, and the other is closed before anything changes,
@@ -25,11 +25,13 @@ from expunge.control.scheduler import (
     MAX_DELAY_SECONDS,
     MAX_SHORT_JOB_SECONDS,
     can_resume_retrain,
+    get_fixed_job_timeout_seconds,
     get_job_timeout_seconds,
     get_restart_delay_seconds,
     get_started_retrain,
     get_train_attempt,
     is_audit_overdue,
+    is_purge_delayed_by_unpromoted_job,
     is_restart_allowed,
 )
 from expunge.control.state.entities import (
@@ -57,6 +59,9 @@ MIN_FAILED_TRAINING_SECONDS = 8
 # Workers come and go, so the loss of a trainer is a job's error only from this many failed attempts on.
 MIN_REPORTED_LOSS_ATTEMPTS = 3
 HUNG_NODE_PENALTY_SECONDS = 3600
+# A reset discards checkpoints and counts. It follows failures of this duration if the shard is promoted, or if they
+# are transient.
+RESET_DELAY_SECONDS = 40
 
 
 def load_shards(stored: Mapping[str, bytes], config: Config, now: float) -> ShardTable:
@@ -163,7 +168,7 @@ class ShardTransitions:
         self._save_shard(shard)
 
     def request_reset(self, shard: Shard) -> None:
-        """Make a reset due if the unpromoted `shard` has a pending erasure or expiry."""
+        """Make a reset due if `shard` has a pending erasure or expiry."""
         shard.needs_reset = bool(shard.untrained) or shard.is_expiring
 
     def request_audit(self, shard: Shard, ticket: int, now: float) -> None:
@@ -394,9 +399,10 @@ class ShardTransitions:
         shard.record.needs_migration &= not attempt.job.snapshot.is_migration
         shard.backoffs.pop("rewrite", None)
         if (sequence := attempt.job.snapshot.erasure_sequence) > shard.record.trained_sequence:
+            shard.record.reset_sequence = sequence
             self.abandon_results([shard])
             self.fence_shard(shard, sequence, unix_time)
-            shard.record.trained_sequence = shard.record.reset_sequence = sequence
+            shard.record.trained_sequence = sequence
         if attempt.job.snapshot.is_reset:
             self._replace_model(shard, None)
             _record_applied_cutoff(shard.record, attempt.job.snapshot.cutoff_day)
@@ -457,7 +463,7 @@ class ShardTransitions:
         self.close_attempt(shard)
 
     def abandon_results(self, shards: list[Shard]) -> None:
-        """No train job of the unpromoted `shards` will report on their pending erasures."""
+        """No train job of `shards` will report on their pending erasures."""
         self._erasures.drop_restored_results(shards)
         self._erasures.mark_partial_counts(shards, self._shards.compute_uncounted_sequence())
 
@@ -503,6 +509,8 @@ class ShardTransitions:
             self._record_training_failure(shard, attempt, now, is_transient)
             if not is_transient or shard.record.has_failed_training:  # A later erasure may remove the cause.
                 self.discard_started_retrain(shard)
+        elif attempt.job.snapshot.is_reset and is_transient:
+            shard.needs_reset, shard.backoffs["train"].first_transient_time = False, math.inf
         elif attempt.job.kind == "audit":
             shard.audit_request_time, shard.retained_model = math.inf, None
             attempt_ids = (*shard.failed_audit_attempt_ids, attempt.job.attempt_id)
@@ -521,6 +529,10 @@ class ShardTransitions:
         backoff, shard.needs_reset = shard.backoffs["train"], False
         if is_transient and not shard.is_promoted:
             backoff.retry_sequence = attempt.job.snapshot.erasure_sequence + 1
+            is_outage = any(item.is_training_retried for item in self._erasures.untrained_shards.values())
+            backoff.first_transient_time = math.inf if is_outage else min(backoff.first_transient_time, now)
+            if now >= backoff.first_transient_time + RESET_DELAY_SECONDS:
+                self.request_reset(shard)
             return
         backoff.failure_count += 1
         backoff.first_failure_time = min(backoff.first_failure_time, now)
@@ -530,22 +542,33 @@ class ShardTransitions:
         )
         if shard.record.has_failed_training:
             backoff.retry_sequence = attempt.job.snapshot.erasure_sequence + 1
-            if not shard.is_promoted:
+            # A slot with the ensemble's device takes minutes to replace, and its return repairs the shard.
+            has_slot = self._trainers.count_suitable_slots("train", attempt.job.ensemble) > 0
+            is_overdue = now >= backoff.first_failure_time + (RESET_DELAY_SECONDS if has_slot else MAX_DELAY_SECONDS)
+            if not shard.is_promoted or (is_overdue and not is_transient and not shard.is_voting):
                 self.request_reset(shard)
 
-    def fail_hung_jobs(self, now: float) -> None:
+    def fail_hung_jobs(self, config: Config, now: float) -> None:
         """P7: a trainer whose job thread hangs keeps polling, so its silence cannot end the attempt."""
         for attempt, shard in list_earlier_attempts(self._trainers.attempts.running, now - MAX_DELAY_SECONDS):
-            self.fail_job_if_hung(shard, attempt, get_job_timeout_seconds(shard, attempt.job.kind), now)
+            timeout_seconds = get_job_timeout_seconds(shard, attempt.job.kind)
+            if is_purge_delayed_by_unpromoted_job(shard):
+                timeout_seconds = get_fixed_job_timeout_seconds(config, shard)
+            self.fail_job_if_hung(shard, attempt, timeout_seconds, now)
 
     def fail_job_if_hung(self, shard: Shard, attempt: Attempt, timeout_seconds: float, now: float) -> None:
         if now > max(attempt.start_time, attempt.progress_time) + timeout_seconds:
             message = f"the {attempt.job.kind} job on {attempt.trainer_id} made no progress: {timeout_seconds=:.0f}"
+            has_delayed_purge = is_purge_delayed_by_unpromoted_job(shard)
             self.record_failure(shard, attempt, message, now)
             # Each other job that hangs on that node would lose a whole timeout too.
             node_name = self._trainers.trainers[attempt.trainer_id].node_name
             self._trainers.penalize_node(node_name, now, HUNG_NODE_PENALTY_SECONDS)
             shard.backoffs[attempt.job.kind].timeout_count += 1
+            if has_delayed_purge:  # P8: until the retry, resets and rewrites need not wait for another timeout.
+                shard.is_crashing = shard.record.has_failed_training = True
+                delay_seconds = min(get_job_timeout_seconds(shard, "train"), HUNG_NODE_PENALTY_SECONDS)
+                shard.backoffs["train"].retry_time = now + delay_seconds
 
     def _replace_model(self, shard: Shard, model: ModelReference | None) -> None:
         if model != shard.record.model:

@@ -13,7 +13,7 @@ from tests.control.scheduling.test_unpromoted_ensembles import (
     run_erasure_stream,
     run_periodic_erasures,
 )
-from tests.control.test_ensembles import erase_user
+from tests.control.test_ensembles import erase_user, ingest_into_all_ensembles
 
 
 def run_slow_candidate(driver, duration_seconds, candidate_seconds):
@@ -40,10 +40,10 @@ def test_hung_unpromoted_job_delays_a_promoted_retrain_by_15_seconds_at_most():
     assert driver.get_state(erasure_id) == "purged"
 
 
-def test_timeout_of_an_unpromoted_job_doubles_while_no_promoted_retrain_waits():
+def test_timeout_of_an_unpromoted_job_doubles_while_no_promoted_retrain_and_no_purge_waits():
     driver = create_driver(trainer_count=1, training_seconds=0.1)
     shard = driver.machine.shards.by_ensemble[1][2]
-    erase_user(driver, 5, 2)
+    ingest_into_all_ensembles(driver)
     for _ in range(440):
         for job in driver.list_jobs():
             if job.snapshot.shard_index != shard.record.index:

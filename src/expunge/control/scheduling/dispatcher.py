@@ -218,7 +218,7 @@ class Dispatcher:
             self._transitions.changed_shards[shard] = None
         for attempt, shard in list(self._queues[SlotKind.TRAINING].overcommitted_jobs.items()):
             if shard.attempt is attempt and attempt.result is None and attempt.job.kind != "copy":
-                timeout_seconds = scheduler.get_overcommitted_job_timeout_seconds(self._config, shard)
+                timeout_seconds = scheduler.get_fixed_job_timeout_seconds(self._config, shard)
                 self._transitions.fail_job_if_hung(shard, attempt, timeout_seconds, conditions.now)
         if conditions.batch_count >= MAX_UNCOMPACTED_BATCHES:
             # A rewrite job compacts the batches, and the next train job resumes from the committed checkpoints.

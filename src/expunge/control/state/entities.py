@@ -207,6 +207,8 @@ class Backoff:
     failure_count: int = 0
     first_failure_time: float = math.inf
     last_failure_time: float = -math.inf
+    # Since when the train jobs of an unpromoted shard have lacked an object, while nothing showed an outage.
+    first_transient_time: float = math.inf
     timeout_count: int = 0
     # By node name, the attempts that have failed or lost their trainer.
     node_failure_counts: Counter[str] = field(default_factory=Counter)
@@ -255,7 +257,7 @@ class Shard:
     lacks_checkpoints: bool = False
     backoffs: defaultdict[JobKind, Backoff] = field(default_factory=lambda: defaultdict(Backoff))
     error: str | None = None
-    # The train jobs of this unpromoted shard keep losing their trainers.
+    # The train jobs of this unpromoted shard keep losing their trainers, or one has hung and delayed a purge.
     is_crashing: bool = False
     # The next rewrite job is a reset: it applies every tombstone and discards the checkpoints, in place of a train job.
     needs_reset: bool = False

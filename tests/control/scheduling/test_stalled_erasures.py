@@ -1,0 +1,121 @@
+"""P7 and P8: neither busy shards nor a shard whose train jobs fail or hang keep an erasure from its purge."""
+
+import pytest
+
+from expunge import protocol
+from expunge.catalog import MAX_SHARD_COUNT, SlotResources
+from expunge.config import ModelConfig
+from expunge.control.scheduler import MAX_DELAY_SECONDS
+from expunge.control.shards import RESET_DELAY_SECONDS
+from tests.control.scheduling.test_job_progress import run_timed_jobs
+from tests.control.scheduling.test_unpromoted_ensembles import create_driver
+from tests.control.test_ensembles import erase_user, ingest_into_all_ensembles
+from tests.support.control import ControlDriver
+
+UNPROMOTED_INDEX = MAX_SHARD_COUNT + 2
+# Half of the default deadline.
+FIXED_TIMEOUT_SECONDS = 450
+
+
+def run_jobs(driver, seconds, create_report, step_seconds=1):
+    """`create_report` returns a job's report, None if the job hangs, or True if it succeeds."""
+    for _ in range(seconds // step_seconds):
+        reports = [(job, create_report(job)) for job in driver.list_jobs()]
+        driver.run_iteration(*(driver.create_result(job) if item is True else item for job, item in reports if item))
+        driver.advance_time(step_seconds)
+    driver.sweep_nodes()
+
+
+def fail_training(shard_index, is_transient=False):
+    def create_report(job):
+        is_failing = job.kind == "train" and job.snapshot.shard_index == shard_index
+        return protocol.FailJob(job.attempt_id, "failure", is_transient) if is_failing else True
+
+    return create_report
+
+
+def hang_unpromoted_shard(job):
+    return None if job.kind == "train" and job.snapshot.shard_index == UNPROMOTED_INDEX else True
+
+
+def test_shards_with_lists_and_individual_erasures_do_not_starve_a_dropped_shard():
+    driver = ControlDriver(shard_count=12, training_seconds=6, deadline_seconds=24)
+    for round_index in range(30):
+        driver.erase(*list(range(9)) * 2)
+        driver.erase(*range(9))
+        if round_index == 10:
+            erasure_id = driver.erase(11)
+        run_timed_jobs(driver, 6, 3)
+    assert driver.get_state(erasure_id) == "retrained"
+
+
+@pytest.mark.parametrize("is_transient", [False, True])
+def test_promoted_shard_whose_model_raises_is_purged_and_returns_after_its_repair(is_transient):
+    """An unavailable store says nothing about the shard, which therefore keeps its checkpoints."""
+    driver = ControlDriver()
+    erasure_id = driver.erase(0)
+    run_jobs(driver, RESET_DELAY_SECONDS + 10, fail_training(0, is_transient))
+    assert driver.list_dropped_shards() == [0]
+    assert driver.get_state(erasure_id) == ("acknowledged" if is_transient else "purged")
+    assert driver.machine.erasures.get_details(erasure_id).status.has_partial_counts != is_transient
+    run_jobs(driver, 5, lambda job: True)
+    assert not driver.list_dropped_shards()
+
+
+def test_failing_promoted_shard_is_reset_only_after_its_fence():
+    driver = ControlDriver(shard_count=2, deadline_seconds=120)
+    erasure_id = driver.erase(0)
+    run_jobs(driver, 80, fail_training(0))
+    assert (driver.get_state(erasure_id), driver.list_dropped_shards()) == ("queued", [])
+    run_jobs(driver, 20, fail_training(0))
+    assert (driver.get_state(erasure_id), driver.list_dropped_shards()) == ("purged", [0])
+
+
+def test_promoted_shard_without_a_suitable_slot_is_reset_late():
+    model, resources = ModelConfig("package:Model", device="cuda"), {"trainer-0": SlotResources("cuda")}
+    driver = ControlDriver(model=model, resources=resources)
+    driver.resources = {}
+    erasure_id = driver.erase(0)
+    run_jobs(driver, MAX_DELAY_SECONDS - 20, fail_training(0), step_seconds=5)
+    assert driver.get_state(erasure_id) == "acknowledged"
+    run_jobs(driver, 50, fail_training(0), step_seconds=5)
+    assert driver.get_state(erasure_id) == "purged"
+
+
+def test_unpromoted_shard_that_lacks_its_base_is_purged():
+    driver = create_driver()
+    erasure_id = erase_user(driver, 5, 2)
+    run_jobs(driver, RESET_DELAY_SECONDS + 10, fail_training(UNPROMOTED_INDEX, is_transient=True))
+    assert driver.get_state(erasure_id) == "purged"
+
+
+def test_long_outage_of_the_stores_resets_no_shard():
+    driver = create_driver()
+    erase_user(driver, 5, 2)
+    run_jobs(driver, 3 * RESET_DELAY_SECONDS, lambda job: protocol.FailJob(job.attempt_id, "unavailable", True))
+    run_jobs(driver, 10, lambda job: True)
+    assert all(shard.is_voting and not shard.record.reset_sequence for shard in driver.machine.shards)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/jobs-unreadable-unpromoted-shard.md")
+def test_unpromoted_shard_with_an_unreadable_segment_is_purged():
+    def create_report(job):
+        return job.snapshot.shard_index != UNPROMOTED_INDEX or protocol.FailJob(job.attempt_id, "unreadable", True)
+
+    driver = create_driver()
+    erasure_id = erase_user(driver, 5, 2)
+    run_jobs(driver, 2 * MAX_DELAY_SECONDS, create_report, step_seconds=5)
+    assert driver.get_state(erasure_id) == "purged"
+
+
+@pytest.mark.parametrize("local_index", [1, 2], ids=["other shard", "hung shard"])
+def test_hung_unpromoted_job_delays_a_purge_by_one_fixed_timeout_and_later_ones_not_at_all(local_index):
+    driver = create_driver(training_seconds=1)
+    for seconds in (FIXED_TIMEOUT_SECONDS + 50, 50, 50):
+        ingest_into_all_ensembles(driver)
+        run_jobs(driver, 10, hang_unpromoted_shard, step_seconds=5)
+        erasure_id = erase_user(driver, 5, local_index)
+        run_jobs(driver, seconds, hang_unpromoted_shard, step_seconds=5)
+        assert driver.get_state(erasure_id) == "purged"
+    run_jobs(driver, 600, lambda job: True, step_seconds=5)
+    assert not any(shard.needs_model for shard in driver.machine.shards)
