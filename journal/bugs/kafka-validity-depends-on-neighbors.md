@@ -24,6 +24,8 @@ A list with an id that may be rounded has a request of its own. A message of one
 
 A topic in which every id looks rounded takes one request for each message. Rounded ids that arrive one in each message are accepted, as they are in single requests.
 
+The independent test of this fix found that a list of ids rounded to doubles, which need not end in zeros, was still valid beside an exact id. Any list with a run of 16 digits now has a request of its own.
+
 ## Tests
 
 - `tests/consumer/test_delivery.py::test_result_of_an_erasure_does_not_depend_on_its_neighbors`

@@ -232,8 +232,13 @@ async def test_result_of_an_erasure_does_not_depend_on_its_neighbors(seed):
     assert await deliver_erasures(ValidatingClient(), payloads) == expected_results
 
 
-async def test_exact_neighbor_does_not_make_a_rounded_list_valid():
-    payloads = create_payloads({"user_ids": ROUNDED_IDS}, {"user_id": "1111222233334444555"})
+DOUBLE_IDS = [str(int(float(1_234_567_890_123_456_789 + 7_777_777_777 * index))) for index in range(12)]
+DOUBLE_IDS = [text for text in DOUBLE_IDS if not text.endswith("0")]
+
+
+@pytest.mark.parametrize("rounded_ids", [ROUNDED_IDS, DOUBLE_IDS])
+async def test_exact_neighbor_does_not_make_a_rounded_list_valid(rounded_ids):
+    payloads = create_payloads({"user_ids": rounded_ids}, {"user_id": "1111222233334444555"})
     assert list_statuses(await deliver_erasures(client := ValidatingClient(), payloads)) == ["invalid", "accepted"]
     assert client.erased_user_ids == {"1111222233334444555"}
 

@@ -8,11 +8,13 @@ import threading
 import time
 
 import pytest
-from confluent_kafka import TopicPartition
+from confluent_kafka import Consumer, KafkaError, Message, TopicPartition
 
 from benchmarks.harness.kafka import SHORT_SESSION_PROPERTIES, MockKafka, read_consumer_metrics, start_consumer
+from expunge.consumer import topics
 from expunge.consumer.lag import LagProbe
 from expunge.consumer.offsets import PartitionProgress, Position
+from expunge.consumer.pipeline import MAX_UNFINISHED_COUNT
 from expunge.consumer.settings import ConsumerSettings
 from tests.support.fake_cluster import TOKEN, FakeServer, create_erasure_reply, create_error_reply, create_reply
 from tests.support.waiting import WAIT_SECONDS, wait_until
@@ -114,10 +116,83 @@ def test_corrupt_batch_erases_nobody_and_is_dead_lettered(harness):
     harness.send_erasure("after")
     harness.start_consumer()
     harness.wait_until_committed()
-    assert (harness.erased_user_ids, harness.list_dead_offsets()) == ({"before", "after"}, [1, 2, 3])
+    assert (harness.erased_user_ids, harness.list_dead_offsets()) == ({"before", "after"}, [1])
     metrics = read_consumer_metrics(harness.metrics_port)
     assert metrics["messages_total", "erasures", "unreadable"] == 3
     assert metrics["last_dead_letter_timestamp_seconds", "erasures", "unreadable"] > time.time() - 3600
+
+
+class ScriptedConsumer:
+    """One partition with the offsets 0 to 9,999. Like librdkafka, it continues after the last reported offset."""
+
+    def __init__(self, corrupt_offsets=(), flipped_offset=None, offset_step=1):
+        self._corrupt_offsets, self._flipped_offset, self._offset_step = corrupt_offsets, flipped_offset, offset_step
+        self._offset = self.seek_count = 0
+
+    def committed(self, partitions, timeout_seconds):
+        return [TopicPartition("erasures", 0, 0)]
+
+    def get_watermark_offsets(self, partition, cached):
+        return 0, 10_000
+
+    def seek(self, partition):
+        self._offset, self.seek_count = partition.offset, self.seek_count + 1
+
+    def poll(self, timeout_seconds):
+        if (offset := self._offset + -self._offset % self._offset_step) >= 10_000:
+            return None
+        value, error = str(offset).encode(), None
+        if offset in self._corrupt_offsets:
+            offset, error = self._corrupt_offsets[0], KafkaError(KafkaError._BAD_MSG, "failed CRC32C check")
+        elif offset == self._flipped_offset:
+            offset, self._flipped_offset = offset ^ 16, None
+        self._offset = offset + 1
+        return Message("erasures", 0, offset, value=value, error=error)
+
+
+def read_sources(monkeypatch, consumer):
+    """Return the value of each message as an integer, and each unreadable range."""
+    monkeypatch.setattr(topics, "Consumer", lambda config: consumer)
+    settings = ConsumerSettings({"erasures": ("erasures",)}, "dead", "group", {"bootstrap.servers": "unused"}, 1)
+    reader = topics.TopicReader(settings, "erasures")
+    sources = [item.source for _ in range(100) for item in reader.read_batch(10_000)]
+    return [item if isinstance(item, topics.UnreadableRange) else int(item.value()) for item in sources]
+
+
+@pytest.mark.parametrize("offsets", [range(1), range(7, 9), range(100, 9000), range(9000, 10_000)], ids=str)
+def test_corrupt_batch_of_any_size_takes_few_fetches(monkeypatch, offsets):
+    sources = read_sources(monkeypatch, consumer := ScriptedConsumer(corrupt_offsets=offsets))
+    unreadable = sources.pop(offsets.start)
+    assert (unreadable.offset, unreadable.message_count) == (offsets.start, len(offsets))
+    assert sources == [offset for offset in range(10_000) if offset not in offsets]
+    assert consumer.seek_count <= 16
+
+
+def test_flipped_bit_in_the_offset_of_a_batch_skips_no_message(monkeypatch):
+    assert read_sources(monkeypatch, ScriptedConsumer(flipped_offset=10)) == list(range(10_000))
+
+
+def test_markers_of_many_transactions_cost_few_fetches(monkeypatch):
+    assert read_sources(monkeypatch, consumer := ScriptedConsumer(offset_step=2)) == list(range(0, 10_000, 2))
+    assert consumer.seek_count < 10
+
+
+def test_rebalances_in_an_outage_of_the_archive_stop_no_later_erasure(harness):
+    """Each rebalance reads the held messages again, and two copies exceed MAX_UNFINISHED_COUNT."""
+    harness.has_archive = False
+    values = [b'{"user_id": "u%d"}' % index for index in range(MAX_UNFINISHED_COUNT * 6 // 10)]
+    harness.kafka.send_messages("erasures", values)
+    harness.start_consumer()
+    wait_until(lambda: len(harness.erased_user_ids) == len(values))
+    harness.erased_user_ids = set()
+    properties = {"bootstrap.servers": harness.kafka.brokers, "group.id": "expunge-erasures"}
+    other_member = Consumer(properties | SHORT_SESSION_PROPERTIES | {"enable.auto.commit": False})
+    other_member.subscribe(["erasures"])
+    wait_until(lambda: [other_member.poll(0.1), other_member.assignment()][1])
+    other_member.close()
+    wait_until(lambda: harness.read_log().count("got 4 partitions") >= 2)
+    harness.send_erasure("later")
+    wait_until(lambda: "later" in harness.erased_user_ids)
 
 
 def test_messages_that_the_brokers_delete_unread_are_reported(harness):

@@ -24,7 +24,7 @@ class ArchiveWatcher:
 
     async def wait_for_erasure(self, erasure_id: str) -> bool:
         """Return True once the archive has the erasure, or False if the caller must submit it again."""
-        return await self._futures.setdefault(erasure_id, asyncio.get_running_loop().create_future())
+        return await asyncio.shield(self._futures.setdefault(erasure_id, asyncio.get_running_loop().create_future()))
 
     async def check_until_cancelled(self) -> None:
         while True:

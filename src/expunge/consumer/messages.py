@@ -16,8 +16,8 @@ from expunge.errors import InvalidInputError
 Item = TypeVar("Item")
 
 _ABSENT, _NULL = Raw(), Raw(b"null")
-# A superset of the JSON of the ids that a spreadsheet may have rounded. The second alternative is an escaped digit.
-_ZERO_PADDED_ID_PATTERN = re.compile(rb"\d{%d}0+(?!\d)|\\u003\d" % SPREADSHEET_DIGIT_COUNT)
+# A superset of the JSON of the ids that may have been rounded. The second alternative is an escaped digit.
+_LONG_NUMBER_PATTERN = re.compile(rb"\d{%d}\d|\\u003\d" % SPREADSHEET_DIGIT_COUNT)
 
 
 class Payload(NamedTuple):
@@ -51,7 +51,7 @@ class Erasure(NamedTuple):
         The check for rounding compares the ids of a request, so a list that it may refuse has a key of its own.
         """
         items = self.user_ids + self.records
-        if len(items) > 1 and not self.verbatim_ids and _ZERO_PADDED_ID_PATTERN.search(b" ".join(items)):
+        if len(items) > 1 and not self.verbatim_ids and _LONG_NUMBER_PATTERN.search(b" ".join(items)):
             return object()
         return self.verbatim_ids, self.reference, self.requested_at and int(self.requested_at.timestamp())
 

@@ -1,6 +1,7 @@
 """Which offset of a partition may be committed, while its messages finish in any order."""
 
 import itertools
+import math
 from collections import OrderedDict
 from typing import NamedTuple
 
@@ -21,6 +22,12 @@ class PartitionProgress:
         self.stored_position: Position | None = None
         # The first offset of the last record batch that failed its checksum.
         self.corrupt_offset: int | None = None
+        # While that batch's end is searched: the offsets that may be its last. The fetch is at the middle one.
+        self.search_range: range | None = None
+        # The offset after the last gap that was fetched again, and when such a gap last proved to be real.
+        self.gap_end_offset: int | None = None
+        self.real_gap_time = -math.inf
+        self.is_revoked = False
         # The position before each unfinished item. An offset is no key, because it repeats after a reset.
         self._start_positions: OrderedDict[int, Position] = OrderedDict()
         self._keys = itertools.count()

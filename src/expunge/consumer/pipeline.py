@@ -73,6 +73,7 @@ class Pipeline:
         self._has_new_submission = asyncio.Event()
         # The reader has yet to learn of these.
         self._finished_items: list[ReadItem] = []
+        self._deliveries: dict[asyncio.Task[None], dict[int, ReadItem]] = {}
 
     async def consume_messages(self, has_joined: asyncio.Barrier) -> None:
         """Run until cancelled."""
@@ -110,6 +111,21 @@ class Pipeline:
             items = await self._run_in_reader(partial(self._reader.read_batch, max_item_count))
             poll_time = time.monotonic()
             self._start_deliveries(items, tasks)
+            if self._reader.has_lost_partitions:
+                await self._cancel_revoked_deliveries()
+            if self._unfinished.is_full:
+                logger.warning("not reading %s until %d are confirmed", self._kind, self._unfinished.item_count)
+
+    async def _cancel_revoked_deliveries(self) -> None:
+        """This member may get their partitions again, and each copy of the messages would count toward its limits."""
+        self._reader.has_lost_partitions = False
+        await asyncio.sleep(0)  # A task that is cancelled before its start releases no backlog.
+        deliveries = self._deliveries.items()
+        if tasks := [task for task, items in deliveries if all(item.progress.is_revoked for item in items.values())]:
+            for task in tasks:
+                task.cancel()
+            await asyncio.wait(tasks)
+            self._sender.is_cluster_unavailable = False
 
     def _start_deliveries(self, items: list[ReadItem], tasks: asyncio.TaskGroup) -> None:
         readable_items, payloads = [], []
@@ -127,18 +143,24 @@ class Pipeline:
                 byte_count = sum(item.byte_count for item in own_items.values())
                 for backlog in (self._unsubmitted, self._unfinished):
                     backlog.add_items(len(own_items), byte_count)
-                tasks.create_task(self._run_delivery(delivery, own_items, byte_count))
+                task = tasks.create_task(self._run_delivery(delivery, own_items, byte_count))
+                self._deliveries[task] = own_items
+                task.add_done_callback(self._deliveries.pop)
 
     async def _run_delivery(self, delivery: Delivery, items: dict[int, ReadItem], byte_count: int) -> None:
-        await delivery.submit_messages()
-        dead_indexes = await self._write_dead_letters(delivery, items, set())
-        self._unsubmitted.add_items(-len(items), -byte_count)
-        self._has_new_submission.set()
-        await delivery.confirm_messages()
-        dead_indexes |= await self._write_dead_letters(delivery, items, dead_indexes)
+        try:
+            try:
+                await delivery.submit_messages()
+                dead_indexes = await self._write_dead_letters(delivery, items, set())
+            finally:
+                self._unsubmitted.add_items(-len(items), -byte_count)
+            self._has_new_submission.set()
+            await delivery.confirm_messages()
+            dead_indexes |= await self._write_dead_letters(delivery, items, dead_indexes)
+        finally:
+            self._unfinished.add_items(-len(items), -byte_count)
         statuses = (result.status for index, result in delivery.results.items() if index not in dead_indexes)
         self._metrics.count_results(self._kind, statuses)
-        self._unfinished.add_items(-len(items), -byte_count)
         self._finished_items += items.values()
 
     async def _write_dead_letters(

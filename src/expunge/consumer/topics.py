@@ -22,7 +22,8 @@ logger = logging.getLogger(__name__)
 # A batch is complete this long after its first message, and a read without any message ends after as long.
 BATCH_SECONDS = 0.1
 COMMITTED_OFFSET_TIMEOUT_SECONDS = 5
-CORRUPT_BATCH_REASON = "the message is in a record batch whose checksum is wrong, so its content is unknown"
+# Transactions and compaction leave many gaps, and each check costs a fetch. So none follows a real gap for this long.
+GAP_CHECK_PAUSE_SECONDS = 10
 
 
 class UnreadableRange(NamedTuple):
@@ -92,6 +93,8 @@ class TopicReader:
         self._progress: dict[tuple[str, int], PartitionProgress] = {}
         # The first event of a partition, while the brokers do not tell its committed offset.
         self._deferred_event: Message | None = None
+        # Set by a revocation, and cleared by the caller.
+        self.has_lost_partitions = False
 
     def join_group(self) -> None:
         topics = list(self._settings.topics[self._kind])
@@ -106,7 +109,8 @@ class TopicReader:
     def _forget_partitions(self, _: Consumer, partitions: list[TopicPartition]) -> None:
         """Their next owner repeats the unfinished items, which then no longer move an offset."""
         for item in partitions:
-            self._progress.pop((item.topic, item.partition), None)
+            if progress := self._progress.pop((item.topic, item.partition), None):
+                progress.is_revoked = self.has_lost_partitions = True
 
     def read_batch(self, max_item_count: int) -> list[ReadItem]:
         items: list[ReadItem] = []
@@ -138,9 +142,15 @@ class TopicReader:
         progress = self._progress.get((topic, partition)) or self._load_progress(topic, partition, offset)
         if progress is None:
             self._deferred_event = event
+        elif (offsets := progress.search_range) is not None:
+            is_in_batch = error is not None and _is_checksum_error(error) and offset == progress.corrupt_offset
+            middle_index = len(offsets) // 2
+            self._search_batch_end(progress, offsets[middle_index:] if is_in_batch else offsets[:middle_index], items)
         elif error and _is_checksum_error(error):
             self._move_position(progress, max(offset, progress.position.offset), items)
-            self._pass_corrupt_message(progress, offset, items)
+            self._handle_corrupt_batch(progress, offset, items)
+        elif not error and offset > progress.position.offset and not self._is_gap_trusted(progress, offset):
+            self._seek(progress, progress.position.offset)
         else:
             if offset != progress.position.offset:
                 self._move_position(progress, offset, items)
@@ -166,24 +176,50 @@ class TopicReader:
     def _move_position(self, progress: PartitionProgress, offset: int, items: list[ReadItem]) -> None:
         """A gap below the start of the log was deleted. Any other is a marker, or an aborted or compacted message."""
         topic, partition, start_offset = progress.topic, progress.partition, progress.position.offset
-        log_start_offset, _ = self._consumer.get_watermark_offsets(TopicPartition(topic, partition), cached=True)
+        log_start_offset, _ = self._get_watermarks(progress)
         if (count := min(log_start_offset, offset) - start_offset) > 0:
             reason = f"the brokers deleted {count} messages from this offset on before they were read"
             self._add_range(progress, UnreadableRange(topic, partition, start_offset, count, reason), items)
         if progress.position.offset != offset:
             progress.position = Position(offset)
 
-    def _pass_corrupt_message(self, progress: PartitionProgress, batch_offset: int, items: list[ReadItem]) -> None:
-        """Fetch the batch once more, since the network may have damaged it. Then pass one offset with each fetch.
+    def _is_gap_trusted(self, progress: PartitionProgress, end_offset: int) -> bool:
+        """A batch's checksum omits its first offset, so a gap counts only once a second fetch has shown it too."""
+        if progress.gap_end_offset == end_offset:
+            progress.real_gap_time = time.monotonic()
+        progress.gap_end_offset = end_offset
+        is_deleted = self._get_watermarks(progress)[0] >= end_offset
+        return is_deleted or time.monotonic() < progress.real_gap_time + GAP_CHECK_PAUSE_SECONDS
 
-        librdkafka does not tell where the batch ends, and may skip valid messages behind it.
-        """
-        topic, partition = progress.topic, progress.partition
+    def _handle_corrupt_batch(self, progress: PartitionProgress, batch_offset: int, items: list[ReadItem]) -> None:
+        """Fetch the batch once more, since the network may have damaged it. Then search for its end."""
+        offset = progress.position.offset
         if progress.corrupt_offset == batch_offset:
-            source = UnreadableRange(topic, partition, progress.position.offset, 1, CORRUPT_BATCH_REASON)
-            self._add_range(progress, source, items)
-        progress.corrupt_offset = batch_offset
-        self._consumer.seek(TopicPartition(topic, partition, progress.position.offset))
+            self._search_batch_end(progress, range(offset, max(self._get_watermarks(progress)[1], offset + 1)), items)
+        else:
+            progress.corrupt_offset = batch_offset
+            self._seek(progress, offset)
+
+    def _search_batch_end(self, progress: PartitionProgress, offsets: range, items: list[ReadItem]) -> None:
+        """One of `offsets` is the last of the corrupt batch. librdkafka does not tell which, and may skip more."""
+        if len(offsets) > 1:
+            progress.search_range = offsets
+            self._seek(progress, offsets[len(offsets) // 2])
+            return
+        progress.search_range, start_offset = None, progress.position.offset
+        count = offsets.stop - start_offset
+        reason = f"{count} messages from this offset on are in a record batch whose checksum is wrong"
+        self._add_range(
+            progress, UnreadableRange(progress.topic, progress.partition, start_offset, count, reason), items
+        )
+        self._seek(progress, offsets.stop)
+
+    def _seek(self, progress: PartitionProgress, offset: int) -> None:
+        self._consumer.seek(TopicPartition(progress.topic, progress.partition, offset))
+
+    def _get_watermarks(self, progress: PartitionProgress) -> tuple[int, int]:
+        """Return the first offset of the log and the one after its last, as of the last fetch."""
+        return self._consumer.get_watermark_offsets(TopicPartition(progress.topic, progress.partition), cached=True)
 
     def _add_range(self, progress: PartitionProgress, source: UnreadableRange, items: list[ReadItem]) -> None:
         items.append(ReadItem(source, 0, progress, progress.add_item(Position(source.offset + source.message_count))))
