@@ -19,6 +19,8 @@ took 3,047. The tolerated share of errors therefore fell as the archive grew.
 
 obstore retries each request with backoff for 5 s, and the callers repeat the operation as before. A repeated PUT is safe: a file's name determines its content, or its one writer sends the same bytes again.
 
+obstore decides by the HTTP status, so the independent test of this fix still stopped acknowledgments with 20% of `400 RequestTimeout`. Those codes are now retried too.
+
 The object store's 20 s were rejected. The leader reports an outage, and a start names its cause, only when a request has failed, and a start makes several in a row.
 
 ## Cost
@@ -27,4 +29,4 @@ An archive that refuses connections or answers only errors is reported with its 
 
 ## Tests
 
-- `tests/storage/archive/test_bucket_archive_errors.py::test_every_kind_of_request_is_retried_after_slow_down`
+- `tests/storage/archive/test_bucket_archive_errors.py::test_every_kind_of_request_is_retried_after_a_transient_error`

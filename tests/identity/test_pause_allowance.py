@@ -19,11 +19,16 @@ def test_allowance_starts_with_cluster_version_2(cluster_version, expected_secon
     assert {grantor.update.allowed_unchecked_seconds for grantor in driver.grantors.values()} == {expected_seconds}
 
 
-async def test_claim_has_the_allowance_once_in_the_field_that_release_0_8_0_waits_for(tmp_path):
+@pytest.mark.parametrize(
+    ("old_seconds", "expected_seconds"), [(5, (25, 5)), (10, (25, 10)), (25, (25, 5)), (300, (300, 300))]
+)
+async def test_claim_has_the_allowance_once_in_the_field_that_release_0_8_0_waits_for(
+    tmp_path, old_seconds, expected_seconds
+):
+    """That release writes no `unchecked_seconds`. After a rollback, it has kept this release's `lease_seconds`."""
     directory = claims.ClaimDirectory(DirectoryFiles(tmp_path), ".")
     claim = create_claim(create_settings(tmp_path, "abc"), Incarnation(1, "token"))
-    await directory.write_claim(replace(claim, lease_seconds=30, unchecked_seconds=0))
-    for _ in range(2):
-        await directory.write_claim(claim)
-        stored = await directory.read_highest_claim()
-        assert (stored.lease_seconds, stored.get_max_lease_seconds()) == (30 + ALLOWED_UNCHECKED_SECONDS, 30)
+    await directory.write_claim(replace(claim, lease_seconds=old_seconds, unchecked_seconds=0))
+    await directory.write_claim(claim)
+    stored = await directory.read_highest_claim()
+    assert (stored.lease_seconds, stored.get_max_lease_seconds()) == expected_seconds

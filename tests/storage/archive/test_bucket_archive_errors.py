@@ -19,8 +19,9 @@ def create_file_config(mock_s3, path, access_key_id):
     return replace(mock_s3.config, access_key_id="", secret_access_key="", credentials_file=str(path))
 
 
-async def test_every_kind_of_request_is_retried_after_slow_down(mock_s3):
-    errors = itertools.cycle([(503, "SlowDown"), None])
+@pytest.mark.parametrize(("error", "success_count"), [((503, "SlowDown"), 1), ((400, "RequestTimeout"), 7)])
+async def test_every_kind_of_request_is_retried_after_a_transient_error(mock_s3, error, success_count):
+    errors = itertools.cycle([error, *[None] * success_count])
     mock_s3.intercept_request = lambda request: next(errors)
     files = BucketFiles(mock_s3.config, "archive")
     await files.write_file("directory/name", b"data")

@@ -56,9 +56,13 @@ class ClaimDirectory:
         """`lease_seconds` never falls, because a lease of the earlier length may still run."""
         if claim.incarnation in await self.list_incarnations():
             with contextlib.suppress(DamagedFileError):
-                stored_claim = await self._read_claim(claim.incarnation)
-                lease_seconds = stored_claim.get_max_lease_seconds() + claim.unchecked_seconds
-                claim = msgspec.structs.replace(claim, lease_seconds=max(claim.lease_seconds, lease_seconds))
+                # Release 0.8.0 keeps `lease_seconds` and drops `unchecked_seconds`, so an equal value is this claim's.
+                if (stored := await self._read_claim(claim.incarnation)).lease_seconds != claim.lease_seconds:
+                    wait_seconds = max(claim.lease_seconds, stored.lease_seconds)
+                    unchecked_seconds = wait_seconds - max(item.get_max_lease_seconds() for item in (claim, stored))
+                    claim = msgspec.structs.replace(
+                        claim, lease_seconds=wait_seconds, unchecked_seconds=unchecked_seconds
+                    )
         await write_json(self._files, self._get_key(claim.incarnation), add_checksum(msgspec.json.encode(claim)))
 
     async def repair_claim(self, claim: Claim) -> bool:

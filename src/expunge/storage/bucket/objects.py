@@ -25,7 +25,7 @@ MIN_BYTES_PER_SECOND = 1e6
 _DISABLED_TIMEOUT_SECONDS = 86400
 # The client errors after which a PUT was not applied, and a repetition may succeed.
 _TRANSIENT_STATUSES = (HTTPStatus.REQUEST_TIMEOUT, HTTPStatus.TOO_MANY_REQUESTS)
-_TRANSIENT_ERROR_CODES = ("RequestTimeout", "OperationAborted")
+TRANSIENT_ERROR_CODES = ("RequestTimeout", "OperationAborted")
 # The keys of empty, temporary objects. They sort after every other key of a cluster.
 _PROBE_KEY_PREFIX = "versioning-check-"
 
@@ -77,7 +77,7 @@ class Bucket:
                 # A 503 without the error code may come from a proxy that has forwarded the request.
                 if not is_client_error and error.error_code != "SlowDown":
                     report_unknown_outcome()
-                is_transient = error.status in _TRANSIENT_STATUSES or error.error_code in _TRANSIENT_ERROR_CODES
+                is_transient = error.status in _TRANSIENT_STATUSES or error.error_code in TRANSIENT_ERROR_CODES
                 if (is_client_error and not is_transient) or time.monotonic() + backoff_seconds > retry_deadline:
                     raise
             await asyncio.sleep(random.uniform(backoff_seconds / 2, backoff_seconds))
