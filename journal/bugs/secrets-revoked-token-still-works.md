@@ -12,6 +12,8 @@ The independent, model-run test of guards, in three ways.
 | With one node down, a worker kept running on a retired `worker_token`. With a long lease it still accepted the retired `predict_token` after 45 s. | It needed a refusal from each of the three relays that it asks. | Two refusals suffice, and it does not wait for the third. One does not, since that node may only lack the new file. |
 | `wait-secrets` reported success, while a drained node that still ran exported and erased for the revoked token. | The report lists the members, and a removed node's gateway and predictors stay in service. | The leader tells the gateways which removed nodes still poll it, and `wait-secrets` names each until it is stopped. |
 
+The independent test of this fix paused the removed node for 4 s. The leader forgot it, and `wait-secrets` exited 0. A gateway now names it until it has been silent for 60 s. After a longer pause it could still be missed.
+
 ## Rejected
 
 A gateway that answers 503 once its node is no member. `drain` follows its own progress through a gateway, which may be that one, and the node's predictors would need the same rule.

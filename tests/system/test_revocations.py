@@ -1,10 +1,13 @@
 """A revocation that has exited 0 holds everywhere, or `wait-secrets` names the node on which it does not."""
 
+import signal
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 from expunge.cli.commands.token import create_token, revoke_token
 from expunge.cluster.credentials import generate_secrets, read_secrets, write_secrets
+from expunge.control.versions.predictors import PREDICTOR_TIMEOUT_SECONDS
 from tests.support.commands import run_expunge
 from tests.support.system import create_config
 from tests.support.waiting import wait_until
@@ -36,4 +39,8 @@ def test_wait_secrets_names_a_removed_node_that_still_serves(start_cluster):
         assert run_expunge("wait-secrets", *arguments).returncode == 0
         client.remove_node("node-3")
     result = wait_until(lambda: (result := run_expunge("wait-secrets", *arguments)).returncode and result)
-    assert "node-3: it was removed from the cluster, and still serves" in result.stderr
+    assert "node-3: it was removed from the cluster, and has served" in result.stderr
+    cluster.signal_processes(signal.SIGSTOP, node="node-3")
+    time.sleep(2 * PREDICTOR_TIMEOUT_SECONDS)
+    assert "node-3: it was removed" in run_expunge("wait-secrets", *arguments).stderr
+    cluster.signal_processes(signal.SIGCONT, node="node-3")

@@ -1,5 +1,7 @@
 """The route that tells an operator whether every node has loaded a new secrets file."""
 
+import time
+
 from starlette.requests import Request
 from starlette.responses import Response
 
@@ -9,6 +11,9 @@ from expunge.services.gateway.http import Endpoint, create_json_response
 from expunge.services.openapi import Contract
 from expunge.services.secrets_state import STATE_TIMEOUT_SECONDS, GetSecretsState
 from expunge.transport.secrets_file import create_internal_pool
+
+# A removed node that has been silent for a shorter time may only be paused.
+REMOVED_NODE_TIMEOUT_SECONDS = 60
 
 
 class SecretsRoutes:
@@ -30,6 +35,11 @@ class SecretsRoutes:
                 for node in nodes
             ]
         # Its gateway and its predictors accept the tokens of its own file, and the cluster has forgotten its address.
-        reason = "it was removed from the cluster, and still serves; stop it"
-        items += (NodeSecrets(name, None, reason) for name in sorted(self._context.running_removed_names))
+        reason = (
+            f"it was removed from the cluster, and has served in the last {REMOVED_NODE_TIMEOUT_SECONDS} s; stop it"
+        )
+        min_time, member_names = time.monotonic() - REMOVED_NODE_TIMEOUT_SECONDS, {node.name for node in nodes}
+        for name, report_time in self._context.removed_node_times.items():
+            if report_time > min_time and name not in member_names:
+                items.append(NodeSecrets(name, None, reason))
         return create_json_response(SecretsReport(settings.cluster_id, items))
