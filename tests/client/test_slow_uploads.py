@@ -13,7 +13,7 @@ from tests.support.waiting import WAIT_SECONDS
 
 SERVER_COUNT = 3
 READ_BYTES = 32 * 1024
-RECORDS = [{"user_id": "u", "text": "x" * 10_000, "label": 1}] * 500
+RECORDS = [{"user_id": "u", "text": "x" * 10_000, "label": 1}] * 300
 
 
 @contextlib.asynccontextmanager
@@ -50,10 +50,10 @@ async def run_slow_link(target_urls, delay_seconds):
 
 
 async def test_upload_that_takes_longer_than_the_timeout_finishes(cluster):
-    # One copy alone takes 7.6 s.
+    # One copy alone takes 4.6 s.
     async with (
         run_slow_link(cluster.get_gateway_urls(), 0.05) as urls,
-        AsyncClient(urls, TOKEN, timeout_seconds=6) as client,
+        AsyncClient(urls, TOKEN, timeout_seconds=3) as client,
     ):
         assert (await client.ingest(RECORDS)).accepted == len(RECORDS)
 
