@@ -26,7 +26,7 @@ A timeout on the wall clock was rejected. After a pause of an hour, a run of 10 
 
 ## Cost
 
-`restore --replace` and a start with `--moved` wait 31.5 s, in place of 10.5 s. A leader of 0.8.0 drops the new field when it rewrites the claim. Until a later release leads again, the first acknowledgment after a recovery therefore waits 26 s.
+`restore --replace` and a start with `--moved` wait 31.5 s, in place of 10.5 s, which is above the SDK's default timeout. A cluster that only earlier releases have led has no allowance in its claim, and keeps the short wait. A leader of 0.8.0 drops the new field when it rewrites the claim. Until a later release leads again, the first acknowledgment after a recovery therefore waits 26 s.
 
 The first version then took all 25 s for a lease, and added the allowance again, with each rollback. The independent test of this fix found that. The larger of the two waits is now kept, and an equal one counts as the writer's own.
 

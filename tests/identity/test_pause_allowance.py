@@ -32,3 +32,17 @@ async def test_claim_has_the_allowance_once_in_the_field_that_release_0_8_0_wait
     await directory.write_claim(claim)
     stored = await directory.read_highest_claim()
     assert (stored.lease_seconds, stored.get_max_lease_seconds()) == expected_seconds
+
+
+@pytest.mark.parametrize(("unchecked_seconds", "expected_seconds"), [(0, 10), (ALLOWED_UNCHECKED_SECONDS, 30)])
+async def test_replacement_waits_for_the_allowance_of_its_original(
+    tmp_path, monkeypatch, unchecked_seconds, expected_seconds
+):
+    directory, waits = claims.ClaimDirectory(DirectoryFiles(tmp_path), "."), []
+    monkeypatch.setattr(claims, "compute_retention_seconds", lambda seconds: waits.append(seconds) or 0)
+    original, replacement = (create_claim(create_settings(tmp_path, "abc"), Incarnation(n, "token")) for n in (1, 2))
+    await directory.write_claim(
+        replace(original, lease_seconds=5 + unchecked_seconds, unchecked_seconds=unchecked_seconds)
+    )
+    await claims.take_over([directory], replacement)
+    assert waits == [expected_seconds]

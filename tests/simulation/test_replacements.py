@@ -34,6 +34,8 @@ def run_seed(seed, monkeypatch, *arguments, claimed_seconds=0):
     """Without `claimed_seconds`, the replacement's wait has no allowance that could hide a bug."""
     run = ReplacementRun(seed, *arguments)
     monkeypatch.setattr(location, "ALLOWED_UNCHECKED_SECONDS", claimed_seconds)
+    # Each simulated cluster has machines of its own, which have used no archive.
+    monkeypatch.setattr(incarnation, "record_archive_directory", lambda settings: None)
     monkeypatch.setattr(records, "_open_shared_files", run.open_files)
     monkeypatch.setattr(secrets, "token_hex", lambda count: run.random.randbytes(count).hex())
     run.run_scenario()

@@ -19,6 +19,7 @@ import msgspec
 from expunge.control.quorum.grantor import compute_retention_seconds
 from expunge.errors import ClusterReplacedError, UnavailableError
 from expunge.identity.claims import Claim, Incarnation, Location
+from expunge.identity.provisional_claims import is_provisional
 from expunge.storage.archive.backends import ArchiveFiles, DamagedFileError
 from expunge.storage.archive.json_files import add_checksum, read_json, repair_json, write_json
 
@@ -108,8 +109,11 @@ async def take_over(directories: Sequence[ClaimDirectory], claim: Claim) -> None
         await directory.repair_claim(claim)
     await check_claims(directories, claim.incarnation)
     if claim.incarnation.number > 1:
-        claims = [claim, *[item for directory in directories for item in await directory.read_claims()]]
-        wait_seconds = compute_retention_seconds(CHECK_INTERVAL_SECONDS + max(item.lease_seconds for item in claims))
+        claims = [item for directory in directories for item in await directory.read_claims()]
+        # Only an incarnation that may have led has used its allowance for pauses.
+        others = (item for item in claims if item.incarnation != claim.incarnation and not is_provisional(item))
+        lease_seconds = max([claim.get_max_lease_seconds(), *(item.lease_seconds for item in others)])
+        wait_seconds = compute_retention_seconds(CHECK_INTERVAL_SECONDS + lease_seconds)
         logger.warning("waiting %.0f s for the leases of the replaced cluster to expire", wait_seconds)
         await asyncio.sleep(wait_seconds)
         await check_claims(directories, claim.incarnation)
