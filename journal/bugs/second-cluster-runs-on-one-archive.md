@@ -23,8 +23,8 @@ Drained nodes still found their quorum, which then never leads. They must be emp
 
 ## Cost
 
-After a loss of all disks, a start needs most of the last members, or `--moved`.
+After a loss or a rollback of the disks, a start needs most of the last members, or `--moved`.
 
 ## Tests
 
-`tests/identity/test_previous_members.py`, `tests/identity/test_restores.py::test_restore_that_replaces_most_members_needs_a_declaration`
+`tests/identity/test_previous_members.py`, `tests/system/test_member_from_abandoned_history.py::test_member_that_was_added_after_the_snapshot_leaves_the_recovered_quorum_intact`, `tests/identity/test_restores.py::test_restore_that_replaces_most_members_needs_a_declaration`

@@ -74,6 +74,12 @@ def test_member_that_was_added_after_the_snapshot_leaves_the_recovered_quorum_in
     abandon_changes(nodes, added_names, removed_names)
     all_names = "abc" + added_names
     nodes.start_nodes("abc", all_names)
+    if removed_names:  # Most of the last members are absent, and could still run the cluster.
+        log_paths = [nodes.directory / name / name / "logs" / "controller.log" for name in "abc"]
+        wait_until(lambda: any("which may still run it" in path.read_text() for path in log_paths))
+        nodes.stop_nodes("abc")
+        nodes.start_nodes("abc", all_names, "--moved")
+        wait_until(lambda: any("has recovered in epoch" in path.read_text() for path in log_paths))
     erase_user(nodes, "u2")
     check_returning_nodes(nodes, added_names, all_names, "abc")
     change_quorum(nodes, "add", "d")
