@@ -23,6 +23,8 @@ Only an unpromoted shard was reset, and never after `UnavailableError`. After a 
 - An unpromoted train job that delays a purge has a timeout that never doubles: half of `deadline_seconds`, and at least 300 s or two retrains. After it, the shard counts as
   crashing, so resets go first. Its retry waits for one doubled timeout, an hour at most, so most purges do not wait at all.
 
+A first version closed only the attempt that timed out. On real processes, its speculative attempts then kept the shard for a second timeout.
+
 Rejected: cancelling the job for every purge after its first timeout of 300 s. A slice of 420 s is within A7, and would never finish under steady erasures.
 
 ## Cost

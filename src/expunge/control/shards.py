@@ -566,6 +566,7 @@ class ShardTransitions:
             self._trainers.penalize_node(node_name, now, HUNG_NODE_PENALTY_SECONDS)
             shard.backoffs[attempt.job.kind].timeout_count += 1
             if has_delayed_purge:  # P8: until the retry, resets and rewrites need not wait for another timeout.
+                self.close_attempt(shard)  # A speculative attempt would continue, and get another.
                 shard.is_crashing = shard.record.has_failed_training = True
                 delay_seconds = min(get_job_timeout_seconds(shard, "train"), HUNG_NODE_PENALTY_SECONDS)
                 shard.backoffs["train"].retry_time = now + delay_seconds

@@ -110,7 +110,8 @@ def test_unpromoted_shard_with_an_unreadable_segment_is_purged():
 
 @pytest.mark.parametrize("local_index", [1, 2], ids=["other shard", "hung shard"])
 def test_hung_unpromoted_job_delays_a_purge_by_one_fixed_timeout_and_later_ones_not_at_all(local_index):
-    driver = create_driver(training_seconds=1)
+    """The job of the hung shard's erasure gets a speculative attempt on another node, which hangs too."""
+    driver = create_driver(trainer_count=3, node_count=3, training_seconds=1)
     for seconds in (FIXED_TIMEOUT_SECONDS + 50, 50, 50):
         ingest_into_all_ensembles(driver)
         run_jobs(driver, 10, hang_unpromoted_shard, step_seconds=5)
