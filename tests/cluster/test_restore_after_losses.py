@@ -197,6 +197,7 @@ def test_erasure_after_a_gap_in_the_ledger_survives_and_the_lost_one_can_be_repe
         assert result["version"] <= client.get_erasure(later.id).first_clean_version <= first_served_version
         repeated = client.erase(["u0"], wait="purged")
         assert repeated.first_clean_version > first_served_version
+        client.accept_recovery()
     # The entry after the gap stays in the ledger, and hinders no later backup or restore.
     run_backup(cluster, tmp_path / "later-backup")
     cluster.stop()

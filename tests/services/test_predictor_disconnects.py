@@ -5,7 +5,7 @@ import threading
 
 from expunge import AsyncClient
 from expunge.services.predictor.scoring import Scorer
-from tests.services.test_predictor_overload import PLUGIN, slow_down_plugin
+from tests.services.test_predictor_overload import UNFUSED, slow_down_model
 from tests.support.fake_serving import SECRETS, create_config, start_predictor
 from tests.support.waiting import WAIT_SECONDS, wait_until_async
 
@@ -18,8 +18,8 @@ async def test_long_request_ends_when_the_sdk_cancels_it(tmp_path, monkeypatch):
         assert "cancelled" not in inputs or is_cancelled.wait(WAIT_SECONDS)
         return compute_scores(scorer, ensemble, config, inputs, body_bytes)
 
-    async with start_predictor(tmp_path, create_config(model=PLUGIN)) as running:
-        slow_down_plugin(monkeypatch)
+    async with start_predictor(tmp_path, create_config(ensemble=UNFUSED)) as running:
+        slow_down_model(monkeypatch)
         monkeypatch.setattr(Scorer, "compute_scores", record_inputs)
         url = f"http://127.0.0.1:{running.port}"
         async with AsyncClient(url, SECRETS.token, predictor_urls=[url]) as client:

@@ -129,6 +129,7 @@ class HistoryDriver:
             replace_directory(cluster.data_directory / directory.name, directory)
         self.max_age_days, cluster.config_text = max_age_days, create_retention_config(max_age_days)
         cluster.start()
+        self.run_command("accept-recovery")  # Until then, a backup fails.
 
     def restart_with_shorter_retention(self):
         self.max_age_days = get_current_day() - self.history.cutoff_day - self.generator.randint(70, 100)

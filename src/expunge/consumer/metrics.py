@@ -23,7 +23,7 @@ class MessageMetrics:
         # The counter shows no increase for a dead letter that precedes the first scrape.
         self._dead_letter_time = prometheus_client.Gauge(
             "expunge_consumer_last_dead_letter_timestamp_seconds",
-            "The Unix time of this process's last dead letter. The series starts with the first.",
+            "The Unix time of this process's last dead letter, or 0.",
             ["kind", "result"],
             registry=registry,
         )
@@ -31,6 +31,8 @@ class MessageMetrics:
         for kind in kinds:
             for result in (*_VALID_RESULTS[kind], *_DEAD_LETTER_RESULTS):
                 self._message_counter.labels(kind, result)
+            for result in _DEAD_LETTER_RESULTS:
+                self._dead_letter_time.labels(kind, result)
 
     def count_results(self, kind: MessageKind, results: Iterable[str]) -> None:
         for result, count in Counter(results).items():

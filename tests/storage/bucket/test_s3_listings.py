@@ -24,7 +24,7 @@ OLD_OBJECTS = [
 
 
 def link_empty_directory(mock_s3):
-    return OldPrefixes(mock_s3.config, SECRETS, "primary", Location(("here",))).link_empty_directory(None)
+    return OldPrefixes(mock_s3.config, SECRETS, "primary", Location(("here",))).link_empty_directory(None, False)
 
 
 def fail_listings(mock_s3, failure_count):
