@@ -260,6 +260,7 @@ No program can decide these cases. Each entry has the argument.
 
 ## Fixed bugs
 
+- [A disk that is mounted under a running store can get a new id](bugs/store-overwrites-id-of-mounted-disk.md)
 - [A rebalance in an outage of the archive stops all later erasures](bugs/kafka-rebalance-stops-erasures.md)
 - [Erasures that keep arriving for a few shards starve every other shard](bugs/scheduler-urgent-shards-starve-others.md)
 - [A shard whose train jobs fail or hang blocks purges](bugs/jobs-failing-shard-blocks-purges.md)

@@ -86,6 +86,8 @@ class DirectoryWatcher:
         self._node_directory = Path(node_directory)
         self._objects_directory = get_objects_directory(node_directory)
         create_directory(Path(self._objects_directory))
+        # The disk may have been full at the start.
+        self._lacks_ids = not all(map(Path.exists, _list_id_paths(self._node_directory)))
         # The number of an open inode is not reused.
         self._descriptor = os.open(self._objects_directory, os.O_RDONLY)
 
@@ -97,7 +99,10 @@ class DirectoryWatcher:
         with contextlib.suppress(FileNotFoundError):
             is_same_directory = os.path.samestat(os.fstat(self._descriptor), os.stat(self._objects_directory))
             if is_same_directory and _read_disk_id(self._node_directory) == self._disk_id:
-                _create_missing_ids(self._node_directory)  # The disk may have been full at the start.
+                # Otherwise a mount directly after this check would hide the ids for a moment, and get new ones.
+                if self._lacks_ids:
+                    _create_missing_ids(self._node_directory)
+                    self._lacks_ids = not all(map(Path.exists, _list_id_paths(self._node_directory)))
                 return
         raise DirectoryReplacedError(f"{self._node_directory} is no longer that of disk_id={self._disk_id}")
 
