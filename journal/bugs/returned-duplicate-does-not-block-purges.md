@@ -21,7 +21,8 @@ has left is refused at the same address too, until the current one has been sile
 
 ## Rejected options
 
-Letting the duplicate sweep would give one name two sweep positions.
+Letting the duplicate sweep would give one name two sweep positions. A refusal beside a disk that only a restore has written delayed a
+surviving disk, which the health meanwhile offered for `remove-node`.
 
 ## Cost
 

@@ -4,7 +4,6 @@ import dataclasses
 
 import pytest
 
-from expunge.control.nodes.membership import DRAINING_TIMEOUT_SECONDS
 from expunge.protocol import PollSweep
 from tests.support.control import NODES, ControlDriver
 from tests.support.recovery import collect_evidence, execute_plan, plan_restore
@@ -21,7 +20,6 @@ def test_every_disk_except_the_running_one_is_a_previous_directory(directory, ol
     inventory = dataclasses.replace(collect_evidence(driver).inventory, written_disk_ids={node: written_id})
     evidence, _ = plan_restore(collect_evidence(driver, inventory=inventory))
     execute_plan(driver, evidence)
-    driver.advance_time(DRAINING_TIMEOUT_SECONDS + 1)
     driver.run_iteration(PollSweep(node, started_id, directory=directory))
     previous_ids = [record.disk_id for record in driver.machine.membership.previous_directories.values()]
     assert sorted(previous_ids) == sorted({old_id, written_id} - {None, started_id})

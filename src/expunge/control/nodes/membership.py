@@ -345,7 +345,8 @@ class Membership:
         """A replaced machine may return under the host name that now leads to its successor."""
         directory_id = sender.get_directory_id()
         is_known = directory_id in self.previous_directories or directory_id in self._removed_names
-        return is_known and sender.disk_id != member.record.disk_id
+        # Without a directory, the member is a node of `expunge up`, or has not run since a restore wrote its disk.
+        return is_known and bool(member.record.directory) and sender.disk_id != member.record.disk_id
 
     def _check_member_has_stopped(self, member: Member, sender: MemberRecord, has_objects: bool, now: float) -> None:
         """Two running stores with one name would otherwise replace each other at every poll."""
