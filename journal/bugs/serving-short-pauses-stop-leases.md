@@ -17,7 +17,10 @@ every gap above 3 s restarted it, and it counted only the time between two readi
 
 ## Fix
 
-The rule exists only for a replacement, so the replacement now pays. It waits 20 s longer, and only unchecked time above 20 s shortens a lease. A gap restarts the timeout only above that allowance, and else counts as 0.25 s, for which the process may have run.
+The rule exists only for a replacement, so the replacement now pays. It waits 20 s longer, and only unchecked time above 20 s shortens a lease. A gap of up to 3 s counts as 0.25 s of the timeout, for which the process may have run.
+
+At first only a gap above the allowance restarted the timeout. The independent test of this fix used the timeout up with one short pause, and then paused a leaderless original for 15 s at a time. None of those counted, and it served an erased user for 6 s after
+its replacement's acknowledgment. So a gap above 3 s restarts it, as before. Twelve shorter pauses with nearly no running time between them can still use it up; that matters only after a false `--original-stopped`.
 
 The leader sends the allowance from cluster version 2 on. That alone would not be safe: 0.8.0 can still restore a backup from before the finalization, and replace the finalized cluster with its shorter wait. So a claim's `lease_seconds` includes the allowance, and a new
 field says how much of it is no lease.

@@ -39,7 +39,7 @@ def test_check_that_spans_a_pause_counts_as_of_its_start(stalled_seconds):
         assert process.pauses.get_unchecked_seconds() == pytest.approx(0.25 + stalled_seconds)
 
 
-@pytest.mark.parametrize(("running_seconds", "stalled_seconds"), [(0, 1), (0.25, 2.5), (2, 4), (3, 15)])
+@pytest.mark.parametrize(("running_seconds", "stalled_seconds"), [(0, 1), (0.25, 2.5), (3, 4), (3, 15)])
 def test_repeated_pauses_without_any_check_shorten_no_lease(running_seconds, stalled_seconds):
     process = StallingProcess()
     process.pauses.allowed_seconds = ALLOWED_UNCHECKED_SECONDS
@@ -48,3 +48,14 @@ def test_repeated_pauses_without_any_check_shorten_no_lease(running_seconds, sta
         assert process.pauses.get_excess_seconds() == 0
     process.run_then_stall(0, 60)
     assert process.pauses.get_excess_seconds() >= 59.5 - ALLOWED_UNCHECKED_SECONDS
+
+
+@pytest.mark.parametrize("first_running_seconds", [2.75, 4])
+def test_long_pauses_within_the_allowance_add_up_whatever_an_earlier_pause_has_used(first_running_seconds):
+    process = StallingProcess()
+    process.pauses.allowed_seconds = ALLOWED_UNCHECKED_SECONDS
+    process.run_then_stall(0, 1)
+    process.run_then_stall(first_running_seconds, 15)
+    for _ in range(3):
+        process.run_then_stall(0.25, 15)
+    assert process.pauses.get_excess_seconds() >= 40

@@ -200,7 +200,7 @@ class PausedCluster(SimulatedCluster):
     def _start_monitor(self, client):
         self.lease_end_time = get_time()
         self._controller_pauses, self._grantor_pauses = PauseDetector(get_time), PauseDetector(get_time)
-        self._controller_pauses.allowed_seconds = self._grantor_pauses.allowed_seconds = self._run.allowed_seconds
+        self._grantor_pauses.allowed_seconds = self._run.allowed_seconds
         self._monitor = ReplacementMonitor(client, lambda: False, self._controller_pauses)
         coroutines = self._pause_repeatedly(), self._follow_clock(), self._grant_leases(), self._poll_controller()
         self._run.tasks += map(asyncio.create_task, (*coroutines, self._monitor.run_checks(lambda error: None)))

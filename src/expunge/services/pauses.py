@@ -38,7 +38,7 @@ class PauseDetector:
         else:
             # Short pauses in a row share one timeout, or a starved process would never reach it. It may have run for
             # one interval of each gap, and for no other time.
-            if gap_seconds > max(CHECK_TIMEOUT_SECONDS, self.allowed_seconds):
+            if gap_seconds > CHECK_TIMEOUT_SECONDS:
                 self._waited_seconds = 0
             elif self._pause_time < math.inf:
                 self._waited_seconds += READ_INTERVAL_SECONDS

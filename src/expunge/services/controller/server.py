@@ -101,7 +101,6 @@ class Controller:
         # The check may have ended since the leader computed the reply.
         if self._replacements.replacement:
             raise create_replaced_error(self._replacements.replacement)
-        self._pauses.allowed_seconds = update.allowed_unchecked_seconds
         unchecked_seconds = self._pauses.get_unchecked_seconds()
         return msgspec.structs.replace(update, cluster_id=self._cluster_id, unchecked_seconds=unchecked_seconds)
 
