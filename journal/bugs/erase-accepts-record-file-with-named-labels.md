@@ -25,9 +25,17 @@ Asking the cluster for `label_names` was rejected: `erase_token` may not read th
 
 ## Cost
 
-A list with a column `text` or `label`, or with a comment beside a column of yes and no, needs `--count`. A list with `message_id` must lose that column.
+A list with a column `text` or `label`, or with a comment beside a column of yes and no, needs `--count`. A list with `message_id` must lose that column, unless it holds the ids of mails. A record file with unknown headings for both texts and labels is recognized only by its repeated users.
+
+## Regressions of the fix
+
+The independent, model-run test of the fixes of files and ids found the following.
+
+- Lists of requests with `Text,Verified` or a mail's `Message-ID` were refused despite `--count`. They now need only the count, as `text,scam` does, which looks alike.
+- The fix missed `review,abuse`, and words as labels. A column such as `body` beside one of 2 to 5 words now needs `--count`. `comment` does not, because tickets have it beside a status.
 
 ## Tests
 
 - `tests/cli/test_record_files_as_lists.py::test_file_of_records_is_refused_despite_a_count`
 - `tests/cli/test_record_files_as_lists.py::test_table_with_some_record_columns_needs_a_count`
+- `tests/cli/test_record_files_as_lists.py::test_texts_with_word_labels_need_a_count`

@@ -18,13 +18,21 @@ The lists of markers lacked these names.
 
 ## Fix
 
-`_airbyte_active_row` and `_airbyte_end_at` mark deleted rows. `[deleted]` and `[removed]` are markers of a missing id. A plain `is_active` is not one, because it usually describes an account.
+`_airbyte_active_row` and `_airbyte_end_at` mark deleted rows. `import` refuses the users `[deleted]` and `[removed]`. A plain `is_active` is not one, because it usually describes an account.
 
 ## Cost
 
-`check-ids` lists such a stored id, whose erasure needs `--verbatim-ids`.
+A request still stores such an id, and `check-ids` does not list it. `expunge erase '[deleted]'` removes its records.
+
+## Regressions of the fix
+
+The independent, model-run test of the fixes of files and ids found the following.
+
+- `[deleted]` was a damaged id on every path, so the export of a cluster that had stored it was refused, and so was its erasure. Only `import` refuses it now, and not in an export.
 
 ## Tests
 
 - `tests/files/readers/test_deleted_rows.py`
 - `tests/cli/test_import_records.py::test_placeholder_of_a_deleted_author_is_refused`
+- `tests/files/readers/test_skipped_rows.py::test_export_of_records_that_an_earlier_release_stored_is_imported`
+- `tests/cli/test_record_files_as_lists.py::test_stored_marker_of_a_deleted_author_is_erased`

@@ -24,6 +24,13 @@ The receipts and their directory are flushed before the index is written. Every 
 
 One fsync for each receipt, 16 at a time, and two for any other output.
 
+## Regressions of the fix
+
+The independent, model-run test of the fixes of files and ids found the following.
+
+- A write-only directory cannot be opened for its flush, so the command failed after it had written the file. That error is now ignored, as is that of a file system that cannot flush directories.
+
 ## Tests
 
 - `tests/cli/test_receipt_index.py::test_receipts_are_durable_before_the_index_has_its_name`
+- `tests/cli/test_private_file.py::test_only_a_disk_error_in_the_flush_of_the_directory_is_raised`

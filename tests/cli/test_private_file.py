@@ -1,11 +1,14 @@
+import errno
 import os
 import signal
 import subprocess
 import sys
+from contextlib import nullcontext
 from pathlib import Path
 
 import pytest
 
+from expunge.cli import private_file
 from expunge.cli.private_file import create_private_file
 
 SCRIPT = """
@@ -52,4 +55,17 @@ def test_file_is_replaced_and_never_hidden(tmp_path: Path, monkeypatch, has_unna
 
 def test_ignored_signal_stays_ignored(tmp_path: Path) -> None:
     assert write_file_and_raise_signal(tmp_path / "output", signal.SIGHUP, "SIG_IGN") == 0
+    assert (tmp_path / "output").read_text() == "records"
+
+
+@pytest.mark.parametrize("error_number", [errno.EACCES, errno.EINVAL, errno.EIO])
+def test_only_a_disk_error_in_the_flush_of_the_directory_is_raised(tmp_path, monkeypatch, error_number):
+    def sync_path(path):
+        if path.is_dir():
+            raise OSError(error_number, os.strerror(error_number))
+
+    monkeypatch.setattr(private_file, "sync_path", sync_path)
+    expectation = pytest.raises(OSError, match="Input/output") if error_number == errno.EIO else nullcontext()
+    with expectation, create_private_file(tmp_path / "output") as path:
+        path.write_text("records")
     assert (tmp_path / "output").read_text() == "records"

@@ -25,8 +25,6 @@ def format_table(headings, cells):
         ("text,labels.spam,labels.scam", "hello,1,"),
         ("message,labels.spam", "hello,"),
         ("text,labels", 'hello,"{""spam"":1}"'),
-        ("text,scam", "hello,true"),
-        ("features,scam", "1 2,0.0"),
         ("message_id", "m1"),
         ("Post ID", "m1"),
     ],
@@ -37,7 +35,18 @@ def test_file_of_records_is_refused_despite_a_count(erase_list, memory_client, h
     assert not memory_client.erased_ids
 
 
-@pytest.mark.parametrize(("headings", "cells"), [("a,b,label", "0.5,2,1"), ("text", "hello"), ("message,scam", "a,1")])
+@pytest.mark.parametrize(
+    ("headings", "cells"),
+    [
+        ("a,b,label", "0.5,2,1"),
+        ("text", "hello"),
+        ("message,scam", "a,1"),
+        ("review,abuse", "a,1"),
+        ("Text,Verified", "hello,TRUE"),
+        ("features,scam", "1 2,0.0"),
+        ("Message-ID,Subject", "<a1@example.org>,Erase me"),
+    ],
+)
 def test_table_with_some_record_columns_needs_a_count(erase_list, headings, cells):
     with pytest.raises(InvalidInputError, match="could be a file of records"):
         erase_list(format_table(headings, cells), USER_IDS)
@@ -47,6 +56,20 @@ def test_table_with_some_record_columns_needs_a_count(erase_list, headings, cell
 @pytest.mark.parametrize(("headings", "cells"), [("Comment,Labels", "by mail,gdpr"), ("Verified", "yes")])
 def test_columns_of_a_ticket_system_need_no_count(erase_list, headings, cells):
     assert erase_list(format_table(headings, cells), USER_IDS) == USER_IDS
+
+
+@pytest.mark.parametrize("heading", ["review", "body"])
+def test_texts_with_word_labels_need_a_count(erase_list, heading):
+    user_ids = {f"u10{index}" for index in range(10, 18)}
+    rows = "".join(f"{user_id},hello,{['abusive', 'fine'][index % 2]}\n" for index, user_id in enumerate(user_ids))
+    with pytest.raises(InvalidInputError, match="could be a file of records"):
+        erase_list(f"user_id,{heading},abuse\n{rows}", user_ids)
+    assert erase_list(f"user_id,{heading},abuse\n{rows}", user_ids, count=8) == user_ids
+    assert erase_list(f"user_id,Comment,Status\n{rows}", user_ids) == user_ids
+
+
+def test_stored_marker_of_a_deleted_author_is_erased(erase_list):
+    assert erase_list("[deleted]\n", {"[deleted]"}, name="list.txt", count=1) == {"[deleted]"}
 
 
 def test_exact_heading_does_not_decide_between_two_id_columns(erase_list):

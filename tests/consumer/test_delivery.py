@@ -249,9 +249,14 @@ async def test_ids_that_look_rounded_only_together_are_erased():
     assert client.erased_user_ids == set(TICK_IDS)
 
 
-async def test_records_that_look_rounded_only_together_are_stored():
+@pytest.mark.parametrize(
+    "reason",
+    [ROUNDED_COLUMN_REASON, "every long id has only zeros after digit 15, as a spreadsheet rounds it; export the ids"],
+    ids=["current", "0.8.0"],
+)
+async def test_records_that_look_rounded_only_together_are_stored(reason):
     async def ingest_items(records):
-        result = ACCEPTED_ITEM if len(records) == 1 else ItemResult("invalid", ROUNDED_COLUMN_REASON, "user_id")
+        result = ACCEPTED_ITEM if len(records) == 1 else ItemResult("invalid", reason, "user_id")
         return IngestResult(0, 0, 0, 1, items=[result] * len(records))
 
     payloads = create_payloads(*({"user_id": user_id} for user_id in TICK_IDS))

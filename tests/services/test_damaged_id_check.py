@@ -5,6 +5,7 @@ from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
 import msgspec
+import numpy as np
 import pyarrow as pa
 import pytest
 from msgspec.structs import replace
@@ -14,9 +15,10 @@ from expunge.config import Config, EnsembleConfig
 from expunge.data.objects.checksums import compute_checksum
 from expunge.data.records.ids import normalize_id
 from expunge.data.records.placement import compute_shard_indexes
+from expunge.data.tombstones.index import compute_user_hashes
 from expunge.errors import DamagedIdError, UnavailableError
 from expunge.formats import EPOCH_SHIFT, VERSION_CHECKSUM_KEY, VERSION_KEY, VersionHeader, VersionHistory
-from expunge.services.gateway import damaged_ids, id_scan
+from expunge.services.gateway import damaged_ids, erased_spellings, id_scan
 from expunge.storage.metadata.sqlite_metadata import SqliteMetadataStore
 
 SIGNED_ID, UNSIGNED_ID = "+15035550143", "15035550143"
@@ -214,3 +216,29 @@ async def test_erasure_does_not_succeed_if_its_search_has_failed(
     assert await search.needs_search([user_id])
     with pytest.raises(UnavailableError, match="e1 is durable and proceeds, but the search"):
         await search.check_erasure("e1", [user_id], 10)
+
+
+async def test_every_sign_is_possible_while_the_metadata_store_is_frozen(create_cluster, monkeypatch):
+    search = create_cluster(has_checked_ids=True).start_gateway()
+    assert await search.erased_spellings.fetch_signs() == set()
+    monkeypatch.setattr(erased_spellings, "SIGN_TIMEOUT_SECONDS", 0.01)
+    search.scan.read_signs = asyncio.Event().wait
+    assert await search.erased_spellings.list_possible_signs() == ["", "+"]
+
+
+@pytest.mark.parametrize(("stored_id", "expected_rows"), [("15035550199", []), ("+15035550199", [0])])
+async def test_refusal_after_a_recovery_waits_for_the_stored_signs(create_cluster, stored_id, expected_rows):
+    cluster = create_cluster(has_checked_ids=True, user_ids=[stored_id])
+    await cluster.start_epoch()
+    search = cluster.start_gateway()
+    erased_hashes = compute_user_hashes(pa.array([SIGNED_ID], pa.large_string()), bytes(32))
+
+    def match_records(hashes, record_ids, sequence):
+        is_remaining = np.array([item.tobytes() != erased_hashes[0].tobytes() for item in hashes])
+        return SimpleNamespace(create_remaining_mask=lambda row_count: is_remaining)
+
+    search._context.leader = SimpleNamespace(call=AsyncMock())
+    index = SimpleNamespace(match_records=match_records)
+    search._context.tombstones = SimpleNamespace(load_index=AsyncMock(return_value=index))
+    rows = await search.erased_spellings.find_rows(pa.array([UNSIGNED_ID], pa.large_string()))
+    assert rows.tolist() == expected_rows

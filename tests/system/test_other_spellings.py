@@ -1,11 +1,15 @@
 """No path overlooks a user's second valid spelling, and the erasure of a record reports on that record."""
 
+from unittest.mock import Mock
+
 import pyarrow as pa
 import pytest
 
+from expunge.cli import main
+from expunge.client.sync_client import Client
 from expunge.cluster.temporary import TemporaryCluster
 from expunge.data.records.arrow_records import VERBATIM_METADATA, encode_arrow_records
-from expunge.errors import DamagedIdError, InvalidInputError
+from expunge.errors import DamagedIdError, InvalidInputError, NotFoundError
 from tests.support.commands import get_json_output
 from tests.support.system import create_config, send_request
 
@@ -85,3 +89,19 @@ def test_exit_status_of_a_record_erasure_follows_the_record(cluster, client):
     run_command(cluster, "erase", "bo", "--record-id", "M1", "--wait", "acknowledged", expected_status=3)
     run_command(cluster, "erase", "bo", "--record-id", "m1", "--record-id", "m2", "--wait", "acknowledged")
     assert run_command(cluster, "erase", "bo", "--record-id", "m1")["has_match"]
+
+
+def test_search_without_ids_finds_nothing(cluster):
+    """The SDK of 0.8.0 sends it after an erasure of records."""
+    description, body = cluster.read_description(), {"user_ids": [], "verbatim_ids": False}
+    reply = send_request(description.gateway_urls[0], "POST", "/v1/damaged-id-searches", description.token, body)
+    assert reply.status == 200
+
+
+def test_record_that_matches_nothing_is_reported_without_a_preview(cluster, client, monkeypatch):
+    client.ingest([create_record("cy")])
+    monkeypatch.setattr(Client, "preview_records", Mock(side_effect=NotFoundError("release 0.8.0")))
+    arguments = ["erase", "cy", "--data-directory", str(cluster.data_directory), "--record-id"]
+    assert main.run_command([*arguments, "typo"]) == 3
+    assert main.run_command([*arguments, "m1"]) == 0
+    assert Client.preview_records.call_count == 2

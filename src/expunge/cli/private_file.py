@@ -1,5 +1,6 @@
 """Output files that hold records."""
 
+import errno
 import os
 import signal
 from collections.abc import Iterator
@@ -28,6 +29,15 @@ def _remove_on_termination(path: Path) -> Iterator[None]:
     finally:
         for signal_number in fatal_signals:
             signal.signal(signal_number, signal.SIG_DFL)
+
+
+def sync_output_directory(directory: Path) -> None:
+    """Flush `directory`, unless it is write-only or its file system cannot flush a directory."""
+    try:
+        sync_path(directory)
+    except OSError as error:
+        if error.errno not in (errno.EACCES, errno.EINVAL):
+            raise
 
 
 def _open_unnamed_file(directory: Path) -> int | None:
@@ -62,7 +72,7 @@ def create_private_file(path: Path) -> Iterator[Path]:
                 os.link(descriptor_path, temporary_path, src_dir_fd=descriptor)
             sync_path(temporary_path)
             temporary_path.replace(path)
-            sync_path(path.parent)
+            sync_output_directory(path.parent)
     finally:
         temporary_path.unlink(missing_ok=True)
         if descriptor is not None:

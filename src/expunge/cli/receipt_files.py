@@ -8,7 +8,7 @@ from typing import NamedTuple
 import msgspec
 
 from expunge.cli.output import create_progress
-from expunge.cli.private_file import create_private_file
+from expunge.cli.private_file import create_private_file, sync_output_directory
 from expunge.cli.user_lists import UserChunk
 from expunge.cli.user_results import write_csv
 from expunge.client.sync_client import Client
@@ -71,7 +71,8 @@ def write_receipts(client: Client, chunks: Sequence[UserChunk], directory: Path,
         # The index marks a complete directory, also after a power loss. Concurrent calls share journal commits.
         paths = [directory / row.receipt for row in rows if row.receipt]
         with ThreadPoolExecutor(SYNC_THREAD_COUNT) as executor:
-            list(executor.map(sync_path, [*paths, directory]))
+            list(executor.map(sync_path, paths))
+        sync_output_directory(directory)
     with create_private_file(directory / INDEX_FILE_NAME) as path:
         write_csv(path, IndexRow._fields, rows)
     return rows

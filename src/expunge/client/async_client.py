@@ -424,9 +424,15 @@ class AsyncClient(AdministrationClient):
 
     async def _search_damaged_ids(self, body: bytes, base_url: str | None = None) -> list[DamagedId]:
         request = HttpRequest("POST", "/v1/damaged-id-searches", body)
-        return decode_reply(
-            await self._gateways.call_long_running(request, first_url=base_url), DamagedIdList
-        ).damaged_ids
+        try:
+            reply = await self._gateways.call_long_running(request, first_url=base_url)
+        except InvalidInputError as error:
+            # A gateway of 0.8.0 searches only for whole users.
+            if "unknown field `records`" not in str(error):
+                raise
+            user_ids = msgspec.json.decode(body, type=_RawErasure).user_ids
+            return await self._search_damaged_ids(encode_search_body(user_ids, []), base_url) if user_ids else []
+        return decode_reply(reply, DamagedIdList).damaged_ids
 
     async def get_erasure_results(
         self, erasure_id: str, user_ids: Iterable[Id], *, verbatim_ids: bool = False

@@ -19,7 +19,7 @@ from expunge.consumer.archive_watcher import ArchiveWatcher
 from expunge.consumer.client import ConsumerClient
 from expunge.consumer.messages import Erasure, Payload, decode_erasure, decode_record
 from expunge.consumer.retries import Results, Send, send_until_answered
-from expunge.data.records.rounded_ids import ROUNDED_COLUMN_REASON
+from expunge.data.records.rounded_ids import ROUNDED_COLUMN_PREFIX
 from expunge.errors import DamagedIdError, ExpungeError, InvalidInputError, UnavailableError
 
 Item = TypeVar("Item")
@@ -53,8 +53,9 @@ class Sender:
         if len(indexes) > 1:
             # The check for rounding compares the ids of a request, which here come from unrelated messages.
             async with asyncio.TaskGroup() as tasks:
-                for index in [index for index, result in results.items() if result.reason == ROUNDED_COLUMN_REASON]:
-                    tasks.create_task(send_alone(index))
+                for index, result in results.items():
+                    if (result.reason or "").startswith(ROUNDED_COLUMN_PREFIX):
+                        tasks.create_task(send_alone(index))
         return results
 
 

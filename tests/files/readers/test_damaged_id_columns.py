@@ -17,7 +17,7 @@ from expunge.files.readers import RecordMapping, read_records
 from expunge.files.writers import write_tables
 
 ENSEMBLE = EnsembleConfig()
-EXACT_IDS = [Random(index).randrange(10**18, 2 * 10**18) for index in range(12)]
+EXACT_IDS = [Random(index).randrange(10**18, 2 * 10**18) for index in range(60)]
 ROUNDED_IDS = {
     "exact_value": [int(float(value)) for value in EXACT_IDS],
     "shortest_digits": [int(Decimal(repr(float(value)))) for value in EXACT_IDS],
@@ -81,8 +81,23 @@ def test_exact_ids_of_another_request_do_not_hide_doubles():
         [value * 2 for value in EXACT_IDS],
         ROUNDED_IDS["exact_value"][:2],
         [10**400 + 2 * index for index in range(12)],
+        [*(value >> 12 << 12 for value in EXACT_IDS), 1537266328424349700],
+        [value >> 25 << 24 | 384 for value in EXACT_IDS],
+        [value >> 25 << 24 | index << 8 | 128 for index, value in enumerate(EXACT_IDS)],
+        [value for value in ROUNDED_IDS["shortest_digits"] if value % 1000][:8],
     ],
-    ids=["random", "snowflake", "milliseconds", "even", "too_few", "beyond_doubles"],
+    ids=[
+        "random",
+        "snowflake",
+        "milliseconds",
+        "even",
+        "too_few",
+        "beyond_doubles",
+        "one_sequence_number",
+        "sonyflake",
+        "sonyflake_subnets",
+        "clock_ticks",
+    ],
 )
 def test_exact_ids_are_accepted(tmp_path, user_ids):
     assert len(read_file(write_users(tmp_path / "a.parquet", user_ids))) == len(user_ids)

@@ -98,6 +98,28 @@ def test_correction_with_seconds_read_as_milliseconds_is_refused(tmp_path):
     assert list_rejections(path) == ["created_at"]
 
 
+@pytest.mark.parametrize("suffix", [".parquet", ".csv", ".jsonl", ".json"])
+@pytest.mark.parametrize("row", ["u1,0,a,1,2026-01-01,1", "u1,m1,a,1,1970-01-21,1", "[deleted],m1,a,1,2026-01-01,0"])
+def test_export_of_records_that_an_earlier_release_stored_is_imported(tmp_path, suffix, row):
+    records = read_file(write_file(tmp_path / "a.csv", f"{CORRECTION_HEADER}{row}\n"), verbatim_ids=True)
+    write_user_records(records, path := tmp_path / f"export{suffix}", suffix)
+    blocks = read_blocks(path, ENSEMBLE, RecordMapping(), is_ingest=True)
+    assert [(len(block.records), block.rejected_rows) for block in blocks] == [(1, [])]
+
+
+@pytest.mark.parametrize("suffix", [".csv", ".jsonl"])
+def test_export_that_was_edited_to_correct_one_of_several_placeholders_is_refused(tmp_path, suffix):
+    text = f"{CORRECTION_HEADER}u1,0,a,1,2026-01-01,0\nu1,0,b,1,2026-01-01,1\n"
+    write_user_records(read_file(write_file(tmp_path / "a.csv", text)), path := tmp_path / f"export{suffix}", suffix)
+    assert list_rejections(path) == ["record_id"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/ingest-refuses-correction-of-record-0.md")
+def test_correction_of_a_record_that_is_numbered_0_is_accepted(tmp_path):
+    path = write_file(tmp_path / "a.csv", f"{CORRECTION_HEADER}u1,0,a,1,2026-01-01,1\nu2,1,b,1,2026-01-01,1\n")
+    assert list_rejections(path) == []
+
+
 def test_ignored_revision_supersedes_nothing(tmp_path):
     path = write_file(tmp_path / "a.csv", f"{CORRECTION_HEADER}u1,m1,a,1,2026-01-01,3\n")
     assert "revision" not in read_file(path, ignore_columns="revision").column_names

@@ -136,9 +136,9 @@ def format_erasures(erasures: Sequence[ErasureInfo], id_count: int) -> str:
 
 
 def search_damaged_ids(client: Client, chunks: Sequence[UserChunk], records: Sequence[Record]) -> list[DamagedId]:
-    damaged_ids = [item for chunk in chunks for item in client.find_damaged_ids(chunk.user_ids)]
-    # Only a user with such a spelling needs the search for records, which a gateway of 0.8.0 refuses.
-    return client.find_damaged_ids(records=records) if damaged_ids and records else damaged_ids
+    if records:
+        return client.find_damaged_ids(records=records)
+    return [item for chunk in chunks for item in client.find_damaged_ids(chunk.user_ids)]
 
 
 def format_damaged_ids(damaged_ids: Sequence[DamagedId]) -> str:
@@ -261,6 +261,8 @@ def run_erase(
             infos = [erasure.info for erasure in erasures]
             if records:
                 has_match = bool(infos[0].matched_records) or has_match
+                if has_match is None and infos[0].matched_records == 0:  # The records had no preview.
+                    has_match = client.preview_erasure(chunks[0].user_ids, verbatim_ids=True).is_already_erased[0]
             elif wait != "acknowledged":
                 has_match = find_any_match(client, chunks, infos)
             summary = merge_erasures(infos) | {"has_match": has_match}

@@ -43,6 +43,12 @@ NULL_WORD_REASON = (
 )
 # R and pandas write these. They are too common as ids for `find_null_words`.
 _ALL_NULL_WORDS = (*_NULL_WORDS, "NA", "na", "n/a", "NaT")
+# Dumps of forums write these as the author. A cluster may have stored them, so only an import refuses them.
+_DELETED_AUTHORS = ("[deleted]", "[removed]")
+DELETED_AUTHOR_REASON = (
+    "the id is a tool's marker of a deleted author, so no erasure reaches the record; leave it out, or "
+    + VERBATIM_ADVICE
+)
 # The defaults of numbers and UUIDs, punctuation, and the words that people write for a missing id.
 _PLACEHOLDER_PATTERN = (
     r"[0[:punct:]]+|-1|(?i:[[:punct:]]?(?:null|none|nan|nat|nil|n/?a|undefined|unknown|missing|empty|blank|default|unset"
@@ -157,6 +163,11 @@ def match_placeholders(ids: pa.ChunkedArray) -> np.ndarray:
 def find_null_words(ids: pa.ChunkedArray) -> list[int]:
     """Return the indexes of words such as None among the string `ids`."""
     return list(np.flatnonzero(_match_words(ids, _NULL_WORDS)).tolist())
+
+
+def find_deleted_authors(ids: pa.ChunkedArray) -> list[int]:
+    """Return the indexes of markers such as `[deleted]` among the string `ids`."""
+    return list(np.flatnonzero(_match_words(ids, _DELETED_AUTHORS)).tolist())
 
 
 def are_ids_generated(ids: pa.Array | pa.ChunkedArray) -> bool | None:

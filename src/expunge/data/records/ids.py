@@ -43,7 +43,7 @@ DAMAGE_PATTERNS = {
     ),
     "is a spreadsheet's error value": r"##+|#(?:N/A|REF!|VALUE!|NAME\?|NUM!|DIV/0!|NULL!)",
     "is a tool's marker of a missing value": (
-        rf"{'|'.join(NULL_MARKERS)}|\\N|N/A|\[object Object\]|[(<\[](?i:null|nil|none|NA|deleted|removed)[)>\]]"
+        rf"{'|'.join(NULL_MARKERS)}|\\N|N/A|\[object Object\]|[(<\[](?i:null|nil|none|NA)[)>\]]"
     ),
     "starts with the apostrophe that keeps a cell text in a spreadsheet": f"'(?:{UNSAFE_CELL_PATTERN})",
     "is wrapped in quotes or in a formula": r"""=?".*"|b?'.*'|“.*”|‘.*’""",

@@ -5,6 +5,7 @@ an Arrow column.
 """
 
 import math
+from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from decimal import Decimal
 
@@ -20,13 +21,17 @@ ROUNDED_INTEGER_REASON = (
 SPREADSHEET_DIGIT_COUNT = 15
 # So many zeros occur by chance in one of 1,000 columns.
 _MIN_SUSPECT_ZERO_COUNT = 3
+# The consumer recognizes the reason by this text, with which it starts in every release.
+ROUNDED_COLUMN_PREFIX = f"every long id has only zeros after digit {SPREADSHEET_DIGIT_COUNT}"
 ROUNDED_COLUMN_REASON = (
-    f"every long id has only zeros after digit {SPREADSHEET_DIGIT_COUNT}, as a spreadsheet rounds it, or is spelled"
-    f" like a double, as pandas or JavaScript rounds it; export the ids again as text, or {VERBATIM_ADVICE}"
+    f"{ROUNDED_COLUMN_PREFIX}, as a spreadsheet rounds it, or is spelled like a double, as pandas or JavaScript rounds"
+    f" it; export the ids again as text, or {VERBATIM_ADVICE}"
 )
 # Four ids of 19 digits. This applies to every request, so a chance match must be rare.
 _MIN_ROUNDED_BIT_COUNT = 28
 _MIN_ROUNDED_ID_COUNT = 3
+# The sequence number of a Snowflake id, which is usually 0, has 12 bits.
+_MIN_LOW_BITS_MODULUS = 2**12
 # No database has longer integers, and a double overflows at 2^1024.
 _MAX_ID_VALUE = 2**256
 
@@ -65,13 +70,19 @@ def is_double_column(ids: Iterable[str]) -> bool:
         if find_rounded_integers([value]) is None:
             return False
         values.add(value)
-    spacings = {value: int(math.ulp(float(value))) for value in values}
-    # Coarser steps have another cause, such as a Snowflake id's sequence number 0, or microseconds as nanoseconds.
-    has_double_precision = any(
-        value % (2 * spacing) and value % 10 ** len(str(spacing)) for value, spacing in spacings.items()
-    )
-    bit_count = sum(spacing.bit_length() - 1 for spacing in spacings.values())
-    return has_double_precision and len(values) >= _MIN_ROUNDED_ID_COUNT and bit_count >= _MIN_ROUNDED_BIT_COUNT
+    # A generator's constant fields, such as a machine id, repeat in many ids, and so count once.
+    bit_counts: dict[int, float] = {}
+    last_mantissa_bits: defaultdict[int, set[int]] = defaultdict(set)
+    for value in sorted(values):
+        spacing = int(math.ulp(float(value)))
+        low_bits = value % max(_MIN_LOW_BITS_MODULUS, 16 * spacing)
+        # Decimal zeros may be a clock's resolution, as of microseconds that are written as nanoseconds.
+        bit_count = math.log2(spacing) - math.log2(10) * (len(str(value)) - len(str(value).rstrip("0")))
+        if low_bits and bit_count > 0:
+            bit_counts[low_bits] = bit_count
+            last_mantissa_bits[spacing].add(int(float(value)) // spacing % 2)
+    has_enough_bits = len(bit_counts) >= _MIN_ROUNDED_ID_COUNT and sum(bit_counts.values()) >= _MIN_ROUNDED_BIT_COUNT
+    return has_enough_bits and {0, 1} in last_mantissa_bits.values()
 
 
 def is_rounded_column(ids: Iterable[str]) -> bool:

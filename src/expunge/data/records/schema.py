@@ -19,6 +19,7 @@ from expunge.data.records.column_types import UuidLayoutError, UuidOrderCheck, d
 from expunge.data.records.dates import (
     CORRECTION_DATE_REASON,
     FIRST_CORRECTION_DAY,
+    FIRST_REAL_DAY,
     describe_null_marker,
     match_dates_before,
     match_undated_word,
@@ -77,6 +78,8 @@ class RecordChecks(NamedTuple):
     keeps_undated: bool = False
     # The input is an export from before and after a change of `extra_feature_count`.
     keeps_vector_lengths: bool = False
+    # The input is an export, whose corrections may have an id such as 0, or a date in January 1970.
+    keeps_corrections: bool = False
 
     @property
     def accepts_undeclared_fields(self) -> bool:
@@ -278,7 +281,8 @@ class _Converter:
     def _check_correction_dates(self, is_correction: np.ndarray, dates: pa.ChunkedArray) -> None:
         field = DATE_SPELLING_COLUMN if DATE_SPELLING_COLUMN in self._table.schema.names else "created_at"
         is_undated = match_undated_word(self._read_column(field, TIMESTAMP_TYPE, is_required=False))
-        lacks_date = ~(get_validity(dates) | is_undated) | match_dates_before(dates, FIRST_CORRECTION_DAY)
+        first_day = FIRST_REAL_DAY if self._checks.keeps_corrections else FIRST_CORRECTION_DAY
+        lacks_date = ~(get_validity(dates) | is_undated) | match_dates_before(dates, first_day)
         self._reject_rows(is_correction & lacks_date, "created_at", CORRECTION_DATE_REASON)
 
     def _reject_rows(self, is_invalid: pa.Array | np.ndarray, field: str, reason: str) -> None:
@@ -456,8 +460,7 @@ class _Converter:
         revisions = np.where(is_valid, values, 0).astype(np.int64)
         self._reject_rows((revisions > 0) & ~get_validity(record_ids), "revision", "needs a record_id if it is above 0")
         if not self._checks.verbatim_ids and revisions.any():
-            # An earlier release may have stored such a correction. One user's export may have been edited.
-            is_new = self._checks.is_ingest and not (self._checks.is_export and self._checks.keeps_undated)
+            is_new = self._checks.is_ingest and not self._checks.keeps_corrections
             is_missing = match_placeholders(record_ids) if is_new else match_null_words(record_ids)
             self._reject_rows((revisions > 0) & is_missing, "record_id", NULL_WORD_REVISION_REASON)
         return revisions

@@ -10,6 +10,7 @@ import pyarrow.parquet as pq
 
 from expunge.data.kernels.columns import is_string_column
 from expunge.data.records.dates import DATED_EXPORT_METADATA, KEEP_UNDATED_METADATA
+from expunge.data.records.id_columns import match_placeholders
 from expunge.data.records.schema import DATE_SPELLING_COLUMN, RecordChecks
 from expunge.files.readers.blocks import ParsedBlock
 from expunge.files.readers.values import convert_features, replace_null_spellings
@@ -24,6 +25,14 @@ def is_user_export(block: ParsedBlock, table: pa.Table) -> bool:
         and is_string_column(table["user_id"])
         and len(table["user_id"].cast(pa.large_binary()).unique()) == 1
     )
+
+
+def has_superseded_placeholder(table: pa.Table) -> bool:
+    """Return whether a placeholder has two revisions in one user's `table`, which only an edited export can have."""
+    if not is_string_column(table["record_id"]):
+        return False
+    keys = table.select(["record_id", "revision"]).filter(match_placeholders(table["record_id"]))
+    return len(keys.group_by(keys.column_names).aggregate([])) > len(keys["record_id"].unique())
 
 
 def list_vector_lengths(vectors: pa.Array | pa.ChunkedArray) -> set[int]:
@@ -49,4 +58,5 @@ def read_export_checks(path: Path, checks: RecordChecks) -> RecordChecks:
     is_marked = KEEP_UNDATED_METADATA.items() <= items
     # The metadata survives a selection of columns, which may have dropped the dates.
     keeps_undated = is_marked and "created_at" in schema.names
-    return checks._replace(is_export=is_marked or DATED_EXPORT_METADATA.items() <= items, keeps_undated=keeps_undated)
+    is_export = is_marked or DATED_EXPORT_METADATA.items() <= items
+    return checks._replace(is_export=is_export, keeps_undated=keeps_undated, keeps_corrections=is_export)

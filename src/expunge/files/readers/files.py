@@ -17,7 +17,7 @@ from expunge.data.kernels.columns import is_string_column
 from expunge.data.kernels.parallel import map_in_threads
 from expunge.data.records.column_types import UuidLayoutError, decode_column
 from expunge.data.records.dates import NULL_SPELLINGS
-from expunge.data.records.id_columns import NULL_WORD_REASON
+from expunge.data.records.id_columns import DELETED_AUTHOR_REASON, NULL_WORD_REASON, find_deleted_authors
 from expunge.data.records.rounded_ids import ROUNDED_INTEGER_REASON
 from expunge.data.records.schema import (
     DATE_SPELLING_COLUMN,
@@ -46,6 +46,7 @@ from expunge.files.readers.deletions import find_deleted_row
 from expunge.files.readers.escapes import remove_escapes
 from expunge.files.readers.exports import (
     has_several_vector_lengths,
+    has_superseded_placeholder,
     is_user_export,
     list_vector_lengths,
     read_export_checks,
@@ -119,7 +120,11 @@ def read_blocks(
             for column_check in column_checks:
                 column_check.add_block(block)
             block = _add_partitions(block, finder, partition_values)
-            return _validate_block(block, ensemble, mapping, labels, checks, check_rows, file_checks, scans)
+            # JSON has no marker of an export.
+            may_be_export = file_format == "jsonl" or ESCAPE_MARKER in block.columns
+            return _validate_block(
+                block, ensemble, mapping, labels, checks, check_rows, file_checks, scans, may_be_export
+            )
 
         blocks = map_in_threads(read_block, split_file(path, file_format, finder, mapping))
         yield from check_single_table(blocks)
@@ -213,6 +218,7 @@ def _validate_block(
     check_rows: RowCheck,
     file_checks: FileChecks,
     scans: list[IdScan],
+    may_be_export: bool,
 ) -> RecordBlock:
     _apply_markers(block, mapping)
     errors: RowErrors = {}
@@ -223,7 +229,10 @@ def _validate_block(
     checked_fields = [] if mapping.verbatim_ids or checks.is_export else list(ID_FIELDS)
     if checked_fields and is_user_export(block, table):
         # Any input can have a file or block of one user, so its user id is still compared with the others.
-        checks, checked_fields = checks._replace(is_export=True), ["user_id"]
+        keeps_corrections = may_be_export and not has_superseded_placeholder(table)
+        checks, checked_fields = checks._replace(is_export=True, keeps_corrections=keeps_corrections), ["user_id"]
+    elif checked_fields and checks.is_ingest and is_string_column(table["user_id"]):
+        errors |= dict.fromkeys(find_deleted_authors(table["user_id"]), ("user_id", DELETED_AUTHOR_REASON))
     has_vectors = checks.is_export and ensemble.extra_feature_count and "features" in table.column_names
     if has_vectors and list_vector_lengths(table["features"]) - {ensemble.extra_feature_count}:
         # No cluster declares two lengths, so such an export could not be imported otherwise.

@@ -16,12 +16,15 @@ from expunge.data.records.id_repairs import list_sigma_spellings, toggle_sign
 from expunge.data.records.json_strings import decode_replacing_surrogates
 from expunge.data.records.spellings import find_respellable_ids, may_have_phone_number
 from expunge.data.tombstones.index import compute_user_hashes
+from expunge.errors import UnavailableError
 from expunge.protocol import GetLedgerHead
 from expunge.services.gateway.context import GatewayContext
-from expunge.services.gateway.id_scan import IdScan
+from expunge.services.gateway.id_scan import SIGN_KEYS, IdScan, StoredSigns
 
 # For this long, an ingest may miss the cluster's first number with a sign, if another gateway has stored it.
 MAX_SIGN_AGE_SECONDS = 1
+SIGN_TIMEOUT_SECONDS = 1
+SCAN_TIMEOUT_SECONDS = 10
 
 
 class _Options(msgspec.Struct):
@@ -32,22 +35,48 @@ class ErasedSpellingCheck:
     def __init__(self, context: GatewayContext, scan: IdScan) -> None:
         self._context = context
         self._scan = scan
-        self._signs: frozenset[str] = frozenset()
+        self._signs = StoredSigns(0, frozenset(), is_complete=True)
         self._read_time = -math.inf
 
     async def fetch_signs(self, max_age_seconds: float = 0) -> frozenset[str]:
         """Return the signs of the phone numbers that may have been stored."""
         if self._scan.tracks_signs and (now := time.monotonic()) >= self._read_time + max_age_seconds:
-            self._signs, self._read_time = (await self._scan.read_signs()).signs, now
-        return self._signs | self._scan.get_written_signs()
+            self._signs, self._read_time = await self._scan.read_signs(), now
+        return self._signs.signs | self._scan.get_written_signs()
+
+    async def list_possible_signs(self) -> list[str]:
+        """Like `fetch_signs`, but return every sign if the metadata store does not answer."""
+        try:
+            async with asyncio.timeout(SIGN_TIMEOUT_SECONDS):
+                return sorted(await self.fetch_signs())
+        except (UnavailableError, TimeoutError):
+            return sorted(SIGN_KEYS)
 
     async def find_refused_rows(self, records: pa.Table, body: bytes, is_arrow: bool) -> np.ndarray:
         """Apply `find_rows` to the valid `records` of the request `body`, unless that has `verbatim_ids`."""
-        rows = await self.find_rows(records["user_id"], MAX_SIGN_AGE_SECONDS)
-        return rows[:0] if len(rows) and await asyncio.to_thread(_has_verbatim_ids, body, is_arrow) else rows
+        rows = await self._find_candidate_rows(records["user_id"], MAX_SIGN_AGE_SECONDS)
+        if not len(rows) or await asyncio.to_thread(_has_verbatim_ids, body, is_arrow):
+            return rows[:0]
+        return await self._confirm_rows(records["user_id"], rows)
 
-    async def find_rows(self, user_ids: pa.Array | pa.ChunkedArray, max_sign_age_seconds: float = 0) -> np.ndarray:
+    async def find_rows(self, user_ids: pa.Array | pa.ChunkedArray) -> np.ndarray:
         """Return the indexes of the canonical `user_ids` that have no tombstone, while another spelling has one."""
+        rows = await self._find_candidate_rows(user_ids)
+        return await self._confirm_rows(user_ids, rows) if len(rows) else rows
+
+    async def _confirm_rows(self, user_ids: pa.Array | pa.ChunkedArray, rows: np.ndarray) -> np.ndarray:
+        """Every sign counts until the scan after a recovery has finished, so a refusal waits for that scan."""
+        if not self._signs.is_complete:
+            try:
+                async with asyncio.timeout(SCAN_TIMEOUT_SECONDS):
+                    await self._scan.wait_for_result(self._signs.epoch)
+            except TimeoutError:
+                raise UnavailableError(f"the scan of the stored ids is unfinished: {SCAN_TIMEOUT_SECONDS=}") from None
+        return rows.take(await self._find_candidate_rows(user_ids.take(rows)))
+
+    async def _find_candidate_rows(
+        self, user_ids: pa.Array | pa.ChunkedArray, max_sign_age_seconds: float = 0
+    ) -> np.ndarray:
         context = self._context
         signs = await self.fetch_signs(max_sign_age_seconds) if may_have_phone_number(user_ids) else ()
         if not len(rows := find_respellable_ids(user_ids, context.ensemble.user_id_type, signs)):

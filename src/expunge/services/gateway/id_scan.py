@@ -71,6 +71,8 @@ class StoredSigns(NamedTuple):
     epoch: int
     # Keys of SIGN_KEYS.
     signs: frozenset[str]
+    # False: the scan of `epoch` is missing, so `signs` has every sign.
+    is_complete: bool
 
 
 class IdScan:
@@ -168,7 +170,7 @@ class IdScan:
         signs = frozenset(sign for sign, value in zip(SIGN_KEYS, values, strict=True) if value or not is_complete)
         if not is_complete:
             self._is_due.set()
-        return [StoredSigns(epoch, signs)] * len(group)
+        return [StoredSigns(epoch, signs, is_complete)] * len(group)
 
     async def _attempt_scan(self) -> None:
         has_failed = False

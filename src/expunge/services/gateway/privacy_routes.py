@@ -216,6 +216,8 @@ class PrivacyRoutes:
     async def search_damaged_ids(self, request: Request) -> Response:
         """List the damaged spellings of these ids, such as `7.0` for `7`, that still have records."""
         body = await asyncio.to_thread(decode_body, await read_body(request, api.MAX_JSON_BODY_BYTES), TargetList)
+        if not (body.user_ids or body.records):  # After an erasure of records, a client of 0.8.0 sends no id.
+            return create_json_response(DamagedIdList([]))
         targets = await self._normalize_target_list(body)
         damaged_ids = await self._search.find_uncovered_ids(targets.user_ids, targets.record_ids)
         return create_json_response(DamagedIdList(damaged_ids))

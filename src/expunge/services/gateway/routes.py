@@ -312,7 +312,7 @@ class CoreRoutes:
             fields.label_names,
             fields.default_label_name,
             fields.extra_feature_count,
-            tuple(sorted(await self.damaged_ids.erased_spellings.fetch_signs())),
+            tuple(await self.damaged_ids.erased_spellings.list_possible_signs()),
         )
         return create_json_response(rules)
 
