@@ -19,6 +19,8 @@ The report took the archive's change number for proof, although an ingest does n
 
 Every rollback that an archive shows has `changes_lost_since` or `changes_unknown_since`, and needs an acceptance. The SDK first reads the status, and sends its version or its unconfirmed cutoff in a header. The leader refuses a later one.
 
+The simulation (seed 2000436) then found a false report after an interrupted restore of intact disks, whose ledger's watermark lacked the last change. The metadata's change number now counts too.
+
 Rejected: a marker of a clean stop in the archive. A successor that cannot reach the archive could not remove it, and would still acknowledge ingests.
 
 A rollback to a snapshot from within the outage remains undetectable: nothing outside the disks has changed since.

@@ -89,9 +89,10 @@ def _is_rollback_archived(evidence: Evidence) -> bool:
     if not evidence.is_metadata_behind_nodes():
         return evidence.is_archive_ahead()
     nodes = evidence.nodes
+    # An interrupted restore leaves intact metadata behind the nodes, whose watermark may lack its last change.
+    change_number = max(nodes.change_number or 0, evidence.metadata.header.change_number)
     return any(
-        (archive.change_number or 0) > (nodes.change_number or 0)
-        or archive.ledger.entries.keys() - nodes.entries.keys()
+        (archive.change_number or 0) > change_number or archive.ledger.entries.keys() - nodes.entries.keys()
         for archive in evidence.archives
     )
 
