@@ -17,6 +17,8 @@ Status: open.
 | 12001 | Seven nodes joined five | 12, at one predictor | About 7 s, by up to four versions |
 | 12011 | A transformer was promoted, and the leader's node then froze for about 1 s | 1 | About 3 s |
 
+The independent, model-run tests of scale and availability saw the same for 20 s and more when a zone returned, because a returned reducer gets its work back before it has any model. That case has no test of its own, and it may have changed with the pacing of activations.
+
 ## Cause
 
 Both logs have `the changed models are late` before the failures, and the whole sum did not arrive in time either. In seed 12001 it then got `no reducer returned the sum; no answer`. In seed 12011 the other nodes already avoided that

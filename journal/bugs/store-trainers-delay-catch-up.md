@@ -12,6 +12,8 @@ The independent test of replacing volumes in turn, with 15 records a second.
 
 One node was ready after 91 s. The next had 9 of 31 MB after 150 s, and lacked 66 copies.
 
+The independent, model-run test of scale also saw purges and repairs fall minutes behind after faults. Its cause is unknown, no fix was attempted, and it has no test of its own.
+
 ## Cause
 
 The leader assigns jobs to a node whatever its store lacks. Their reads and the new checkpoints share the link with repair, and only the disk has a scheduler.

@@ -1,0 +1,61 @@
+"""Concurrent exports of shards at one gateway."""
+
+import asyncio
+import threading
+from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import suppress
+from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+
+from expunge.errors import OverloadedError
+from expunge.services.gateway import routes, shards
+from tests.support.store_cluster import run_store_cluster
+from tests.support.system import SPECIFICATION
+from tests.support.waiting import WAIT_SECONDS
+
+# The size of asyncio's default executor on a machine of 4 CPUs.
+THREAD_COUNT = 8
+EXPORT_COUNT = 8
+READ_TIMEOUT_SECONDS = 3
+REPLY_BYTES = 200 * 1024**2
+MAX_UNSENT_BYTES = 4 * 1024**3
+ENSEMBLE = SimpleNamespace(specification=SPECIFICATION)
+
+
+def create_service(objects):
+    leader = Mock(call=AsyncMock(return_value=Mock()))
+    return shards.ShardService(SimpleNamespace(leader=leader, objects=objects, tombstones=AsyncMock()))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/gateway-exports-deadlock-executor.md")
+async def test_exports_that_occupy_every_default_thread_read_their_segments(tmp_path, monkeypatch, mock_s3):
+    def read_segment(snapshot, access, *_):
+        barrier.wait(WAIT_SECONDS)
+        stalled_reads.extend(wait([access.start_get(segment)], READ_TIMEOUT_SECONDS).not_done)
+        yield from ()
+
+    barrier, stalled_reads = threading.Barrier(EXPORT_COUNT), []
+    monkeypatch.setattr(shards, "read_shard_records", read_segment)
+    async with run_store_cluster(tmp_path, 1, s3=mock_s3.config) as cluster:
+        objects = cluster.open_objects()
+        segment = await objects.put("shard-0/1-segment", bytes(2 * 1024**2))
+        monkeypatch.setattr(objects, "set_nodes", Mock())
+        asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(THREAD_COUNT))
+        service = create_service(objects)
+        await asyncio.gather(*(service.export_records(ENSEMBLE, index) for index in range(EXPORT_COUNT)))
+    assert not stalled_reads
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/memory-has-no-bound.md")
+async def test_unsent_exports_are_bounded(monkeypatch):
+    """The replies are unallocated zeros, which no client reads."""
+    monkeypatch.setattr(routes, "fetch_requested_shard", AsyncMock(return_value=(ENSEMBLE, 0)))
+    monkeypatch.setattr(shards, "read_shard_records", lambda *_: [])
+    monkeypatch.setattr(shards, "encode_arrow_records", lambda table: memoryview(bytes(REPLY_BYTES)))
+    core_routes, responses = SimpleNamespace(_context=None, shards=create_service(Mock())), []
+    with suppress(OverloadedError):
+        for _ in range(24):
+            responses.append(await routes.CoreRoutes.export_shard(core_routes, None))
+    assert len(responses) * REPLY_BYTES <= MAX_UNSENT_BYTES
