@@ -240,6 +240,7 @@ before the split into subpackages.
 
 ## Open bugs
 
+- [A late model drops an unrelated shard](bugs/serving-late-model-drops-unrelated-shard.md)
 - [An authority expires without a warning, and a new certificate warns at once](bugs/tls-misjudges-expiry.md)
 - [A node accepts TLS files that it or its clients cannot use](bugs/tls-accepts-unusable-files.md)
 - [A surviving disk that starts after 32 further leaders loses its records](bugs/sweep-forgets-old-attempt-ranges.md)

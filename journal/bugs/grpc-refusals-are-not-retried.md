@@ -24,8 +24,9 @@ The independent, model-run tests of connectors, limits, models and request histo
 
 In that order: use `context.abort`; raise `grpc.server.max_pending_requests`, and send GOAWAY before the stop; answer 503 without a version; raise `UnpromotedEnsembleError`.
 
-No fix was attempted, for lack of time. Only the first has a test.
+No fix was attempted, for lack of time. The first and the third have tests.
 
 ## Tests
 
 - `tests/services/test_grpc_retries.py::test_client_repeats_a_call_that_is_refused_as_unavailable`
+- `tests/services/test_misleading_statuses.py::test_predictor_without_a_version_does_not_call_features_invalid`

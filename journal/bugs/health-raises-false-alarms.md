@@ -24,9 +24,10 @@ The independent, model-run tests of availability, scale, buckets and request his
 
 In that order: report lost models as a notice; report a minority as `degraded`; count only dropped shards; prefer the answer of a standby.
 
-No fix was attempted, for lack of time. The last two have no test.
+No fix was attempted, for lack of time. The fourth has no test.
 
 ## Tests
 
 - `tests/control/status/test_false_health.py::test_model_that_a_power_loss_has_lost_is_no_lost_object`
 - `tests/control/status/test_false_health.py::test_cluster_is_not_down_while_two_of_three_predictors_serve`
+- `tests/control/status/test_false_health.py::test_emptied_shards_that_get_records_again_are_not_below_the_floor`

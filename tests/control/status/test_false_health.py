@@ -1,6 +1,7 @@
 """Statuses that differ from what clients can do."""
 
 import pytest
+from msgspec.structs import replace
 
 from expunge import protocol
 from expunge.api import QuorumStatus
@@ -59,3 +60,15 @@ def test_status_has_a_notice_while_few_shards_of_a_first_import_vote():
     send_reports(driver)
     status = get_status(driver)
     assert status.problems, f"{status.health=}, {status.voting_shards=}, {status.total_shards=}"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/health-raises-false-alarms.md")
+def test_emptied_shards_that_get_records_again_are_not_below_the_floor():
+    driver = ControlDriver()
+    driver.erase(*range(1, 8))
+    while driver.machine.erasures.unretrained:
+        results = [driver.create_result(job) for job in driver.list_jobs()]
+        driver.run_iteration(*(replace(result, record_count=0, model=None) for result in results))
+        driver.advance_time(1)
+    driver.ingest_batch(range(8))
+    assert "below_vote_floor" not in get_verdict(driver)[1]
