@@ -240,6 +240,7 @@ before the split into subpackages.
 
 ## Open bugs
 
+- [After a crash of all nodes on saturated CPUs, no first sum finishes](bugs/serving-saturated-reducers-never-finish.md)
 - [A late model drops an unrelated shard](bugs/serving-late-model-drops-unrelated-shard.md)
 - [An authority expires without a warning, and a new certificate warns at once](bugs/tls-misjudges-expiry.md)
 - [A node accepts TLS files that it or its clients cannot use](bugs/tls-accepts-unusable-files.md)

@@ -35,7 +35,7 @@ Three things sustained each other.
 | With all three, and cold defined by distance | All 12 predictors in 9.9 s, and then 627 of 627 predictions |
 
 Logs of each attempt found the third cause: the predictors loaded versions that the leader had never sent. They also showed two cold sums at once, because a start changes the owners, so that a cached sum shared a few models with each.
-The last row's two changes were not measured apart. The 45 machines were not rerun.
+The last row's two changes were not measured apart. The 45 machines were not rerun. These runs used SIGTERM: [a crash on saturated CPUs](serving-saturated-reducers-never-finish.md) is still open.
 
 ## Cost
 

@@ -6,13 +6,16 @@ from unittest.mock import Mock
 
 import pytest
 
+from expunge.config import NodeConfig
 from expunge.formats import ObjectReference, Voter
 from expunge.models.registry import load_model
 from expunge.models.weights import encode_weights
 from expunge.services.model_reads import ModelReader
 from expunge.services.predictor.page_reader import PageReader
 from expunge.services.reducer.partial_sums import MIN_COLD_VOTER_COUNT, PartialSums
+from expunge.services.sums import reducer_client
 from expunge.services.sums.protocol import StripeId
+from expunge.transport.rpc import RpcPool
 from tests.services.test_reducer import FUSION, LAYOUT, SPECIFICATION
 from tests.support.waiting import wait_until_async
 
@@ -59,3 +62,20 @@ def test_failed_load_reads_a_later_version_only_if_a_model_is_missing(unreadable
     reader = PageReader(lease, loader, SimpleNamespace(finish_listeners=[]), None)
     loader.failure_listeners[0]()
     assert reader._is_read_due.is_set() == is_read
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/serving-saturated-reducers-never-finish.md")
+async def test_sum_on_reducers_that_are_all_slow_is_not_repeated(monkeypatch):
+    monkeypatch.setattr(reducer_client, "LEVEL_TIMEOUT_SECONDS", 0.01)
+    monkeypatch.setattr(reducer_client, "PING_INTERVAL_SECONDS", 60)
+    nodes, called_items = [NodeConfig(f"node-{index}") for index in range(6)], []
+
+    async def process_slowly(node, items):
+        called_items.extend(items)
+        await asyncio.sleep(0.5)
+
+    async with RpcPool("token", None) as pool:
+        client = reducer_client.ReducerClient(pool, nodes)
+        rankings = {node.name: client.rank_reducers(node.name, node.name) for node in nodes}
+        await client.distribute_items(rankings, process_slowly, 1, frozenset())
+    assert len(called_items) == len(nodes)
