@@ -23,7 +23,13 @@ A difference fails the job and ends the process. It costs 31 ms for each job wit
 
 Rejected: a hash after each slice, which costs as much as a small slice. Read-only pages would end the process with SIGSEGV, and name no parameter.
 
+## Regression
+
+The independent, model-run test of the fixes found that the hash kept modules of 0.8.0 from loading. It made a sparse buffer dense, which took 256 GiB, and raised for a conjugate view and for the strides of
+an empty or one-element buffer. It now hashes only the stored elements of each layout. [A write in a prediction](models-data-write-in-prediction.md) remains open.
+
 ## Tests
 
 - `tests/models/test_torch_adapter.py::test_write_through_data_is_found_after_the_job`
 - `tests/services/test_trainer_plug_ins.py::test_job_that_changes_the_plug_in_publishes_nothing_and_ends_its_process`
+- `tests/models/test_torch_adapter.py::test_constant_buffer_of_any_layout_loads_and_is_verified`

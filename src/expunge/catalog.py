@@ -48,6 +48,8 @@ class ModelFingerprint(Struct, frozen=True, array_like=True):
     # The digest of results that depend on the initial state: in a trainer, the state after training on the probe
     # inputs, and in a predictor, their logits under the initial weights. Empty if two runs differ.
     state_digest: bytes = b""
+    # True if `state_digest` is from PyTorch's deterministic kernels on several CPU threads. 0.8.0 used other kernels.
+    has_deterministic_kernels: bool = False
 
 
 class SlotResources(Struct, frozen=True, array_like=True):

@@ -1,15 +1,19 @@
 """`expunge.torch`."""
 
+import contextlib
 from unittest.mock import Mock
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from expunge.catalog import EnsembleDefinition
 from expunge.config import EnsembleConfig, ModelConfig, TrainingSpecification
 from expunge.errors import InvalidInputError
 from expunge.models.base import UNKNOWN_LABEL, Targets
 from expunge.models.conformance import CHECKS, create_slices, train_slices
+from expunge.models.fingerprints import compute_fingerprint
+from expunge.models.pins import add_pin, find_pin_error
 from expunge.models.registry import load_model
 from expunge.models.weights import compute_weights_digest, decode_weights
 from expunge.training.training_state import LocalTrainingState
@@ -164,14 +168,15 @@ def test_cache_of_one_shards_weights_is_not_used_for_another(cache_kind):
     assert logits[0] == logits[1]
 
 
-def test_module_that_does_not_change_is_copied_once(monkeypatch):
+@pytest.mark.parametrize("class_name", ["DropoutModel", "OutputKeepingModel"])
+def test_module_that_changes_no_tensor_is_copied_once(monkeypatch, class_name):
     from expunge.torch import copies
 
-    specification = create_specification()
+    specification = create_specification(class_name)
     model, inputs = load_model(specification), create_slices(specification)[0][0]
-    model.compute_logits(weights := model.export_weights(model.create_state()), inputs)
+    logits = model.compute_logits(weights := model.export_weights(model.create_state()), inputs)
     monkeypatch.setattr(copies, "copy_module", Mock(side_effect=AssertionError))
-    model.compute_logits(weights, inputs)
+    assert model.compute_logits(weights, inputs[::-1].copy()).tolist() == logits[::-1].tolist()
 
 
 def test_two_threads_train_the_same_weights_in_each_run(torch):
@@ -180,3 +185,39 @@ def test_two_threads_train_the_same_weights_in_each_run(torch):
     model, slices = load_model(specification), create_slices(specification)
     assert len({compute_weights_digest(train_slices(model, slices)) for _ in range(5)}) == 1
     assert not torch.are_deterministic_algorithms_enabled()
+
+
+@pytest.mark.parametrize("buffer_kind", ["sparse", "broadcast", "column", "conjugate", "scalar", "empty", "meta"])
+def test_constant_buffer_of_any_layout_loads_and_is_verified(buffer_kind):
+    model = load_model(create_specification("ConstantBufferModel", buffer_kind=buffer_kind))
+    model.check_constants()
+    constant = model._template.module.constant
+    if buffer_kind not in ("empty", "meta"):
+        (constant._values() if constant.is_sparse else constant).data.as_strided((1,), (1,)).add_(1)
+        with pytest.raises(InvalidInputError, match="has written to constant"):
+            model.check_constants()
+
+
+@pytest.mark.parametrize("thread_count", [1, 2])
+def test_state_digest_that_the_previous_release_pinned_on_two_threads_is_replaced_once(thread_count):
+    specification = create_specification("IndexingModel", optimizer="SGD")
+    specification = replace(specification, model=replace(specification.model, thread_count=thread_count))
+    fingerprint = compute_fingerprint(specification, load_model(specification), "training")
+    old_pin = replace(fingerprint, state_digest=b"old", has_deterministic_kernels=False)
+    ensemble = EnsembleDefinition(1, "next", specification, training_pin=old_pin)
+    assert (find_pin_error(ensemble, "training", fingerprint) is None) == (thread_count == 2)
+    assert find_pin_error(ensemble, "training", replace(fingerprint, probe_logits=bytes(64)))
+    ensemble = add_pin(ensemble, "training", fingerprint)
+    assert ensemble.training_pin == (fingerprint if thread_count == 2 else old_pin)
+    assert find_pin_error(ensemble, "training", replace(fingerprint, state_digest=b"other"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/models-data-write-in-prediction.md")
+def test_write_through_data_in_a_prediction_changes_no_later_score():
+    specification = create_specification("PredictionWritingModel")
+    model, inputs = load_model(specification), create_slices(specification)[0][0]
+    weights = model.export_weights(model.create_state())
+    expected_logits = model.compute_logits(weights, inputs).tolist()
+    with contextlib.suppress(InvalidInputError):
+        model.compute_logits(weights, 1000 * inputs)
+        assert model.compute_logits(weights, inputs).tolist() == expected_logits

@@ -167,3 +167,50 @@ class IndexedTable(nn.Module):
 
     def forward(self, values):
         return (self.table[(values > 0).long()] * values[..., None]).mean((1, 2))
+
+
+CONSTANT_FACTORIES = {
+    "sparse": lambda: torch.sparse_coo_tensor([[0, 5], [0, 7]], torch.ones(2), (2**30, 2**30), check_invariants=True),
+    "broadcast": lambda: torch.ones(1).expand(2**60),
+    "column": lambda: torch.ones(1, 2)[:, 0],
+    "conjugate": lambda: torch.ones(2, dtype=torch.complex64).conj(),
+    "scalar": lambda: torch.tensor(2.0),
+    "empty": lambda: torch.empty_strided((0,), (0,)),
+    "meta": lambda: torch.ones(2, device="meta"),
+}
+
+
+class ConstantBufferModel(DropoutModel):
+    def create_module(self):
+        module = nn.Linear(8, 1)
+        module.register_buffer("constant", CONSTANT_FACTORIES[self.options["buffer_kind"]](), persistent=False)
+        return module
+
+
+class OutputKeepingLinear(nn.Linear):
+    """Its result shows what earlier calls have left in its attributes."""
+
+    def __init__(self):
+        super().__init__(8, 1)
+        self.history = []
+
+    def forward(self, values):
+        self.output = super().forward(values) + getattr(self, "output", 0) + len(self.history)
+        self.history.append(self.output)
+        return self.output
+
+
+class OutputKeepingModel(DropoutModel):
+    def create_module(self):
+        return OutputKeepingLinear()
+
+
+class PredictionWritingLayer(SharedTable):
+    def forward(self, values):
+        self.table.data += float(values.max() > 100)
+        return values + self.table
+
+
+class PredictionWritingModel(DropoutModel):
+    def create_module(self):
+        return nn.Sequential(PredictionWritingLayer(), nn.Linear(8, 1))

@@ -86,11 +86,13 @@ def compute_fingerprint(specification: TrainingSpecification, model: Model, role
     if role == "training" and specification.model.device != "cpu":
         # A GPU's kernels are selected by its type, the libraries and the shapes, so four inputs would show too little.
         digests = {blake3(digest + environment.encode()).digest() for digest in digests}
+    is_parallel = role == "training" and specification.model.device == "cpu" and specification.model.thread_count > 1
     return ModelFingerprint(
         environment,
         compute_file_digests(model),
         logits.pop() if len(logits) == 1 else b"",
         digests.pop() if len(digests) == 1 else b"",
+        is_parallel and hasattr(model, "selects_deterministic_kernels"),
     )
 
 

@@ -22,6 +22,8 @@ def add_pin(ensemble: EnsembleDefinition, role: PinRole, fingerprint: ModelFinge
     pin = get_pin(ensemble, role) or fingerprint
     if has_unpinned_results(ensemble, role, fingerprint):
         pin = replace(pin, probe_logits=fingerprint.probe_logits, state_digest=fingerprint.state_digest)
+    if _is_state_digest_superseded(pin, fingerprint):
+        pin = replace(pin, state_digest=fingerprint.state_digest, has_deterministic_kernels=True)
     # A plug-in may declare further files without a new version.
     pin = replace(pin, file_digests=tuple(sorted({*pin.file_digests, *fingerprint.file_digests})))
     return replace(ensemble, training_pin=pin) if role == "training" else replace(ensemble, serving_pin=pin)
@@ -68,6 +70,13 @@ def _describe_probe_difference(
         with np.errstate(invalid="ignore"):
             return f"the logits of the probe inputs differ by up to {np.fmax.reduce(np.abs(actual - expected)):.2g}"
     # A plug-in that fails the conformance checks may have another initial state in each process.
-    if not ensemble.check_error and pin.state_digest not in (b"", fingerprint.state_digest):
+    if ensemble.check_error or _is_state_digest_superseded(pin, fingerprint):
+        return None
+    if pin.state_digest not in (b"", fingerprint.state_digest):
         return "the probe inputs differ in their results from the initial state"
     return None
+
+
+def _is_state_digest_superseded(pin: ModelFingerprint, fingerprint: ModelFingerprint) -> bool:
+    """Return whether `pin` has the state of kernels that add in the order of their threads, which no trainer uses."""
+    return fingerprint.has_deterministic_kernels and not pin.has_deterministic_kernels

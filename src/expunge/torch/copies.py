@@ -1,11 +1,12 @@
 """Keeps a module's calls from affecting each other (P3, P5).
 
 A forward pass may change its module, as a cache of position embeddings does. So only copies are called, and a copy that
-has changed is not used again. The copies share the frozen parameters, which therefore must never change.
+has changed is restored or discarded. The copies share the frozen parameters, which therefore must never change.
 """
 
 import copy
 import operator
+from collections import OrderedDict
 from collections.abc import Callable
 from itertools import chain
 from typing import Any
@@ -81,15 +82,33 @@ class ModuleTemplate:
                 watched.load_weights(weights)
             call(watched.module, index)
             self.check_frozen_parameters()
-            if watched.has_changed():
+            if not watched.undo_changes():
                 watched = None
         if watched is not None:
             self._idle_copies.append(watched)
 
 
 def _compute_digest(tensor: torch.Tensor) -> bytes:
-    values = tensor.detach().int_repr() if tensor.is_quantized else tensor.detach().to_dense()
-    return blake3(values.cpu().contiguous().view(-1).view(torch.uint8).numpy()).digest()
+    """Hash the stored elements. The dense form of a sparse or broadcast `tensor` may exceed the memory."""
+    tensor = tensor.detach()
+    if tensor.is_meta or tensor.numel() == 0:
+        return b""
+    if tensor.is_nested:
+        return b"".join(map(_compute_digest, tensor.unbind()))
+    if tensor.is_quantized or tensor.is_mkldnn:
+        return _compute_digest(tensor.int_repr() if tensor.is_quantized else tensor.to_dense())
+    if tensor.layout != torch.strided:
+        tensor = tensor.to_sparse_coo()
+        return _compute_digest(tensor._indices()) + _compute_digest(tensor._values())
+    values = tensor[tuple(slice(None if stride else 1) for stride in tensor.stride())]
+    values = values.cpu().resolve_conj().resolve_neg().contiguous()
+    # `view(-1)` would keep the stride of a single element, and a view as bytes needs a stride of 1.
+    return blake3(values.as_strided((values.numel(),), (1,)).view(torch.uint8).numpy()).digest()
+
+
+def _is_restorable(container: Any) -> bool:
+    """Another subclass may override `clear` or `update`."""
+    return type(container) in (dict, OrderedDict, list, set) and len(container) <= _MAX_COMPARED_ITEM_COUNT
 
 
 class _WatchedCopy:
@@ -113,6 +132,7 @@ class _WatchedCopy:
             if 0 < len(item) <= _MAX_COMPARED_ITEM_COUNT
         ]
         self._items = list(chain.from_iterable(self._views))
+        self._snapshots = [(item, item.copy()) for item in self._containers if _is_restorable(item)]
         self._versions = self._list_versions()
 
     def load_weights(self, weights: Weights) -> None:
@@ -120,7 +140,17 @@ class _WatchedCopy:
             load_weights(self._trained_tensors, weights)
             self._versions = self._list_versions()
 
-    def has_changed(self) -> bool:
+    def undo_changes(self) -> bool:
+        """Restore the attributes and small containers. Return False if another change remains."""
+        if not self._has_changed():
+            return True
+        for container, snapshot in self._snapshots:
+            if container or snapshot:
+                container.clear()
+                (container.extend if isinstance(container, list) else container.update)(snapshot)
+        return not self._has_changed()
+
+    def _has_changed(self) -> bool:
         return (
             self._list_versions() != self._versions
             or list(map(len, self._containers)) != self._lengths

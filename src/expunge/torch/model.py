@@ -40,6 +40,7 @@ class TorchModel(ABC):
 
     takes_context = True
     supports_label_names = True
+    selects_deterministic_kernels = True
 
     def __init__(self, specification: TrainingSpecification, context: ModelContext) -> None:
         self.specification = specification
