@@ -240,6 +240,9 @@ before the split into subpackages.
 
 ## Open bugs
 
+- [One input can restart a plug-in on every predictor](bugs/serving-fatal-input-restarts-plug-in.md)
+- [A founding plug-in that fails its background checks is still served](bugs/models-nonconforming-founder-is-served.md)
+- [A write through `.data` in a prediction changes later scores](bugs/models-data-write-in-prediction.md)
 - [After a crash of all nodes on saturated CPUs, no first sum finishes](bugs/serving-saturated-reducers-never-finish.md)
 - [A late model drops an unrelated shard](bugs/serving-late-model-drops-unrelated-shard.md)
 - [An authority expires without a warning, and a new certificate warns at once](bugs/tls-misjudges-expiry.md)

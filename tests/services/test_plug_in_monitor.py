@@ -1,6 +1,7 @@
 """A declared file that changes while a predictor serves its plug-in."""
 
 import contextlib
+import mmap
 import sys
 import time
 from unittest.mock import Mock
@@ -41,6 +42,16 @@ class RarelyReadingModel(DeclaredBaseModel):
         return super().compute_logits(weights, inputs) + offset
 
 
+class RarelyMappingModel(DeclaredBaseModel):
+    """Maps and unmaps the file in a call, without a `read`, as `safetensors.safe_open` does."""
+
+    def compute_logits(self, weights, inputs):
+        if "rare" not in unpack_texts(inputs):
+            return super().compute_logits(weights, inputs)
+        with open(self.base_path, "rb") as file, mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as mapping:
+            return super().compute_logits(weights, inputs) + float(mapping[:])
+
+
 def load_monitored_model(model_class, directory):
     """Return the model, its monitor, and a function that scores a text that is no probe input."""
     options = {"base_path": str(write_base(directory / "base", 2))}
@@ -70,6 +81,9 @@ LINUX_ONLY = pytest.mark.skipif(sys.platform != "linux", reason="the mappings ar
         (MappingModel, write_base, False),
         pytest.param(RarelyReadingModel, overwrite_base, True, marks=LINUX_ONLY),
         pytest.param(RarelyReadingModel, write_base, True, marks=LINUX_ONLY),
+        pytest.param(RarelyMappingModel, overwrite_base, True, marks=LINUX_ONLY),
+        pytest.param(RarelyMappingModel, write_base, True, marks=LINUX_ONLY),
+        (RarelyMappingModel, lambda path, value: write_base(path, 2), False),
     ],
 )
 def test_next_batch_has_the_same_score_or_is_refused(tmp_path, model_class, change_base, is_refused):
@@ -83,7 +97,8 @@ def test_next_batch_has_the_same_score_or_is_refused(tmp_path, model_class, chan
 
 
 @LINUX_ONLY
-def test_call_that_read_a_file_before_its_restoration_is_repeated(tmp_path):
+@pytest.mark.parametrize("model_class", [RarelyReadingModel, RarelyMappingModel])
+def test_call_that_read_a_file_before_its_restoration_is_repeated(tmp_path, model_class):
     def compute_beside_a_change():
         if scores:
             return compute_score()
@@ -93,8 +108,24 @@ def test_call_that_read_a_file_before_its_restoration_is_repeated(tmp_path):
         write_base(model.base_path, 2)
         return scores[0]
 
-    (model, monitor, compute_score), scores = load_monitored_model(RarelyReadingModel, tmp_path), []
+    (model, monitor, compute_score), scores = load_monitored_model(model_class, tmp_path), []
     assert monitor.run_call(compute_beside_a_change) == compute_score() != scores[0]
+
+
+@LINUX_ONLY
+def test_open_that_does_not_recur_in_each_run_stops_no_plug_in(tmp_path):
+    """Another process that loads the plug-in opens the changed file too."""
+
+    def compute_beside_an_open():
+        if len(scores) < 2:
+            model.base_path.open().close()
+        scores.append(compute_score())
+        return scores[-1]
+
+    (model, monitor, compute_score), scores = load_monitored_model(DeclaredBaseModel, tmp_path), []
+    expected_score = compute_score()
+    write_base(model.base_path, 3)
+    assert (monitor.run_call(compute_beside_an_open), len(scores)) == (expected_score, 3)
 
 
 def test_changed_constant_is_found_by_the_periodic_verification(tmp_path):

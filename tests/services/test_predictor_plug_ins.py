@@ -6,6 +6,7 @@ import gc
 import os
 import signal
 import sys
+import time
 from pathlib import Path
 
 import numpy as np
@@ -14,8 +15,9 @@ from msgspec.structs import replace
 
 from expunge import protocol
 from expunge.config import EnsembleConfig, ModelConfig
-from expunge.models.base import TextsWithFeatures, pack_texts, select_inputs, unpack_texts
+from expunge.models.base import TextsWithFeatures, count_inputs, pack_texts, select_inputs, unpack_texts
 from expunge.models.pins import add_pin
+from expunge.services.plug_ins import serving_process
 from expunge.services.plug_ins.serving_messages import decode_inputs, encode_inputs
 from expunge.services.predictor import ensemble_loader, remote_ensembles, server
 from tests.services.test_predictor_versions import isolate_shared_models  # noqa: F401
@@ -27,6 +29,8 @@ from tests.support.waiting import WAIT_SECONDS, wait_until_async
 wait_until = functools.partial(wait_until_async, timeout_seconds=WAIT_SECONDS)
 each_aggregation = pytest.mark.parametrize("aggregation", ["mean_logit", "mean_weights"])
 pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="the memory files are listed in /proc")
+# The first request of a connection may get a batch of its own.
+CRASHING_BATCH = ["hello", "lunch", "crash"]
 
 
 class PanicException(BaseException):
@@ -41,6 +45,7 @@ class CommandedModel(ByteModel):
         if sys.argv[0].endswith("serving_child.py"):  # The scripted leader constructs it too.
             (directory / "pid").write_text(str(os.getpid()))
         self.scale = float((directory / "scale").read_text())
+        self.directory = directory
 
     def compute_logits(self, weights, inputs):
         texts = unpack_texts(inputs)
@@ -52,12 +57,38 @@ class CommandedModel(ByteModel):
             signal.raise_signal(signal.SIGKILL)
         if "hang" in texts:
             signal.raise_signal(signal.SIGSTOP)
+        if "block" in texts:
+            (self.directory / "blocked").touch()
+            while not (self.directory / "unblocked").exists():
+                time.sleep(0.01)
         return self.scale * super().compute_logits(weights, inputs)
 
 
-def create_plug_in_config(directory, aggregation="mean_logit"):
+class PerByteModel(CommandedModel):
+    def compute_logits(self, weights, inputs):
+        time.sleep(20e-6 * len(inputs.data))
+        return super().compute_logits(weights, inputs)
+
+
+class PerInputModel(CommandedModel):
+    """Each input takes 1 ms for each voter."""
+
+    def compute_logits(self, weights, inputs):
+        time.sleep(0.001 * count_inputs(inputs))
+        return super().compute_logits(weights, inputs)
+
+
+class LazyModel(CommandedModel):
+    def compute_logits(self, weights, inputs):
+        if "lazy" in unpack_texts(inputs) and not hasattr(self, "is_loaded"):
+            time.sleep(1.5)
+            self.is_loaded = True
+        return super().compute_logits(weights, inputs)
+
+
+def create_plug_in_config(directory, aggregation="mean_logit", model_class=CommandedModel):
     (directory / "scale").write_text("1")
-    model = ModelConfig(f"{__name__}:CommandedModel", {"directory": str(directory)})
+    model = ModelConfig(f"{__name__}:{model_class.__name__}", {"directory": str(directory)})
     return create_config(ensemble=EnsembleConfig(aggregation=aggregation), model=model)
 
 
@@ -165,6 +196,126 @@ async def test_alias_of_a_built_in_model_is_summed_like_it(tmp_path):
     async with start_predictor(tmp_path, config) as running:
         assert await wait_for_scores(running) == running.plane.compute_scores(["free money"])
         assert running.plane.reducers.requests
+
+
+async def send_batch(running, texts):
+    """Send one request for each of `texts` in one write. Return their statuses."""
+    async with running.connect() as (reader, writer):
+        writer.write(b"".join(encode_request({"texts": [text]}, Expunge_Min_Version=0) for text in texts))
+        return [(await read_response(reader)).status for _ in texts]
+
+
+async def test_timeout_grows_with_the_length_of_a_text(tmp_path, monkeypatch):
+    async with start_predictor(tmp_path, create_plug_in_config(tmp_path, model_class=PerByteModel)) as running:
+        await wait_for_scores(running)
+        monkeypatch.setattr(remote_ensembles, "MIN_SCORING_TIMEOUT_SECONDS", 0)
+        monkeypatch.setattr(remote_ensembles, "SCORING_TIMEOUT_RATIO", 0)
+        assert (await running.predict_texts(["word " * 6000])).status == 200
+
+
+async def test_lazy_load_that_exceeds_the_timeout_finishes_in_a_later_process(tmp_path, monkeypatch):
+    async with start_predictor(tmp_path, create_plug_in_config(tmp_path, model_class=LazyModel)) as running:
+        statuses = []
+        while 200 not in statuses and len(statuses) < 5:
+            await wait_for_scores(running)
+            with monkeypatch.context() as patch:
+                patch.setattr(remote_ensembles, "MIN_SCORING_TIMEOUT_SECONDS", 0.5)
+                patch.setattr(remote_ensembles, "SCORING_TIMEOUT_RATIO", 0)
+                statuses.append((await running.predict_texts(["lazy"])).status)
+        assert (statuses[0], statuses[-1]) == (500, 200)
+
+
+async def test_probe_without_a_process_does_not_calibrate(tmp_path):
+    async with start_predictor(tmp_path, create_plug_in_config(tmp_path, model_class=PerInputModel)) as running:
+        (tmp_path / "scale").write_text("no number")
+        os.kill(read_pid(tmp_path), signal.SIGKILL)
+        await wait_until(running.predictor._loader.list_model_errors)
+        assert (await running.predict_texts()).status == 503
+        (tmp_path / "scale").write_text("1")
+        await wait_for_scores(running)
+        assert running.predictor._batcher._queue._scorer.call_seconds >= 0.003
+
+
+async def test_suspended_process_is_replaced_without_a_request(tmp_path, monkeypatch):
+    async with start_predictor(tmp_path, create_plug_in_config(tmp_path)) as running:
+        pid = read_pid(tmp_path)
+        monkeypatch.setattr(serving_process, "PING_TIMEOUT_SECONDS", 0.5)
+        os.kill(pid, signal.SIGSTOP)
+        version = running.plane.commit_version({0: None})
+        await wait_until(lambda: running.predictor.get_version() == version)
+        monkeypatch.undo()
+        assert await wait_for_scores(running) == running.plane.compute_scores(["free money"])
+        assert not is_running(pid)
+
+
+async def test_repeated_request_that_crashed_a_shared_batch_gets_500(tmp_path):
+    async with start_predictor(tmp_path, create_plug_in_config(tmp_path)) as running:
+        await wait_for_scores(running)
+        assert (await send_batch(running, CRASHING_BATCH))[1:] == [503, 503]
+        await wait_for_scores(running)
+        assert await send_batch(running, CRASHING_BATCH) == [200, 200, 500]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/serving-fatal-input-restarts-plug-in.md")
+async def test_crash_in_a_shared_batch_fails_only_its_own_request(tmp_path):
+    async with start_predictor(tmp_path, create_plug_in_config(tmp_path)) as running:
+        await wait_for_scores(running)
+        assert await send_batch(running, CRASHING_BATCH) == [200, 200, 500]
+
+
+async def test_short_requests_overtake_a_call_that_hangs(tmp_path, monkeypatch):
+    monkeypatch.setattr(remote_ensembles, "MIN_SCORING_TIMEOUT_SECONDS", 600)
+    async with start_predictor(tmp_path, create_plug_in_config(tmp_path)) as running:
+        blocked_request = asyncio.create_task(running.predict_texts(["block"]))
+        try:
+            await wait_until((tmp_path / "blocked").exists)
+            assert ((await running.predict_texts()).status, blocked_request.done()) == (200, False)
+        finally:
+            (tmp_path / "unblocked").touch()
+        assert (await blocked_request).status == 200
+
+
+async def test_short_requests_overtake_long_ones_which_keep_their_version(tmp_path):
+    texts = [f"free {index}" for index in range(1024)]
+    async with start_predictor(tmp_path, create_plug_in_config(tmp_path, model_class=PerInputModel)) as running:
+        expected_scores = running.plane.compute_scores(texts)
+        long_requests = [asyncio.create_task(running.predict_texts(texts, min_version=0)) for _ in range(4)]
+        await wait_until(lambda: sum(task.done() for task in long_requests) == 2)
+        version = running.plane.commit_version({0: None})
+        assert (await running.predict_texts()).parse_json()["version"] == version
+        assert [task.result().status for task in long_requests if task.done()] == [429, 429]
+        predictions = [reply.parse_json() for reply in await asyncio.gather(*long_requests) if reply.status == 200]
+        assert [(item["version"], item["scores"]) for item in predictions] == [(1, expected_scores)] * 2
+
+
+async def test_excess_short_requests_get_429_and_later_ones_are_answered(tmp_path):
+    async with start_predictor(tmp_path, create_plug_in_config(tmp_path, model_class=PerInputModel)) as running:
+        bursts = await asyncio.gather(*(send_batch(running, ["hello"] * 200) for _ in range(10)))
+        assert {status for statuses in bursts for status in statuses} == {200, 429}
+        assert (await running.predict_texts()).status == 200
+
+
+async def test_long_requests_that_have_not_started_hold_no_version(tmp_path):
+    config = create_plug_in_config(tmp_path, model_class=PerInputModel)
+    async with start_predictor(tmp_path, config) as running, running.connect() as (reader, writer):
+        await wait_for_scores(running)
+        writer.write(encode_request({"texts": ["block"] * 24}, Expunge_Min_Version=0) * 3)
+        try:
+            await wait_until((tmp_path / "blocked").exists)
+            version = running.plane.commit_version({0: None})
+            await wait_until(lambda: running.predictor.get_version() == version)
+        finally:
+            (tmp_path / "unblocked").touch()
+        assert [(await read_response(reader)).parse_json()["version"] for _ in range(3)] == [1, 1, 2]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/models-nonconforming-founder-is-served.md")
+async def test_founding_plug_in_that_fails_its_background_checks_is_not_served(tmp_path):
+    async with start_predictor(tmp_path, create_plug_in_config(tmp_path)) as running:
+        plane = running.plane
+        ensemble = replace(plane.catalog.ensembles[0], check_error="it fails (shard_isolation)")
+        plane.catalog = replace(plane.catalog, ensembles=(ensemble,))
+        assert (await running.predict_texts(min_version=plane.commit_version({}))).status == 503
 
 
 def test_inputs_reach_the_process_unchanged():

@@ -71,16 +71,17 @@ def test_request_that_crashes_or_hangs_a_candidate_leaves_the_predictor_running(
     cluster = start_with_candidate(start_cluster)
     pids = {process.pid for process in cluster.read_description().processes}
     score = wait_until(lambda: find_score(cluster))
+    wait_until(lambda: send_to_candidate("hello").status == 200)
     faults.start_fault("request", "crash")
-    wait_until(lambda: send_to_candidate("fatal").status == 500)
-    assert wait_until(lambda: find_score(cluster)) == score
+    assert send_to_candidate("fatal").status == 500
+    assert find_score(cluster) == score
     wait_until(lambda: send_to_candidate("hello").status == 200)
 
     faults.start_fault("request", "hold_gil")
     with ThreadPoolExecutor() as executor:
         reply = executor.submit(send_to_candidate, "fatal")
         wait_until(lambda: faults.list_pids("hang"))
-        assert (wait_until(lambda: find_score(cluster)), reply.done()) == (score, False)
+        assert (find_score(cluster), reply.done()) == (score, False)
         faults.end_fault()
     assert {process.pid for process in cluster.read_description().processes} == pids
     assert pids.isdisjoint(faults.list_pids("import"))

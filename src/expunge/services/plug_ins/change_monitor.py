@@ -1,10 +1,11 @@
 """Keeps a loaded plug-in from scoring with anything but what its fingerprint describes (P3).
 
-New files stop a running plug-in only if it may use them: if it maps one, holds one open, or reads any file in a call.
-Only Linux shows that. Elsewhere, and for undeclared files, the probes decide.
+New files stop a running plug-in only if it may use them: if it maps one, holds one open, opens one in a call, or reads
+any file in a call. Only Linux shows that. Elsewhere, and for undeclared files, the probes decide.
 """
 
 import contextlib
+import itertools
 import os
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -21,8 +22,12 @@ from expunge.models.fingerprints import (
     list_model_files,
     read_file_statuses,
 )
+from expunge.services.plug_ins.open_counter import OpenCounter
 
 Result = TypeVar("Result")
+
+# inotify names no process. An open counts as the plug-in's if it recurs in this many runs of one call.
+OPEN_ATTRIBUTION_RUN_COUNT = 4
 
 
 class ModelChangedError(UnavailableError):
@@ -40,16 +45,24 @@ class ChangeMonitor:
         self.fingerprint = compute_fingerprint(specification, model, "serving")
         self._probe = ModelProbe(specification, model)
         self._change: str | None = None
+        self._opens = OpenCounter()
 
     def run_call(self, call: Callable[[], Result]) -> Result:
         """Return the result of `call`, which uses the model, or raise ModelChangedError."""
-        while True:
-            statuses = self._examine_files()
+        for run_count in itertools.count(1):
+            statuses, open_count = self._examine_files(), self._opens.read_count()
             with self._watch_reads() as has_read:
                 result = call()
-            # A file that the call has used may have been overwritten and restored meanwhile.
-            if self._examine_files() == statuses or not (has_read() or _is_any_open(self._paths)):
-                return result
+            was_opened = self._opens.read_count() != open_count
+            if self._examine_files() != statuses:
+                # A file that the call has used may have been replaced and restored. The first run had no watch on it.
+                if run_count > 1 and not (was_opened or has_read() or _is_any_open(self._paths)):
+                    break
+            elif not was_opened or statuses == self._matching_statuses:
+                break
+            elif run_count >= OPEN_ATTRIBUTION_RUN_COUNT:
+                self._compare_digests()
+        return result
 
     def verify_model(self) -> None:
         """Raise ModelChangedError. Call this periodically, because an undeclared file may have changed."""
@@ -65,6 +78,7 @@ class ChangeMonitor:
         if self._change:
             raise ModelChangedError(self._change)
         if (statuses := read_file_statuses(self._paths)) != self._examined_statuses:
+            self._opens.watch_files(self._paths)
             # A mapping shows each change, also one that no probe reaches. A probe of a truncated one would be fatal.
             if _is_any_open(self._paths):
                 self._compare_digests()

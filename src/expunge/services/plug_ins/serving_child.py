@@ -69,6 +69,8 @@ class ServedPlugIn:
                 gc.collect()  # A plug-in's reference cycles may hold the weights too (P8).
             case ["verify_model"]:
                 self._monitor.verify_model()
+            case ["ping"]:
+                pass
             case _:
                 raise InvalidInputError(f"unknown request {request[0]!r}")
         return None

@@ -28,7 +28,7 @@ from expunge.protocol import PinModel
 from expunge.services.leader_client import LeaderCaller
 from expunge.services.plug_ins.described_fusion import create_described_fusion
 from expunge.services.plug_ins.serving_messages import ModelDescription, ServingState
-from expunge.services.plug_ins.serving_process import PlugInUnavailableError, ServingProcess
+from expunge.services.plug_ins.serving_process import PlugInUnavailableError, ServingProcess, TimeoutBackoff
 from expunge.services.predictor.remote_ensembles import (
     RemoteEnsemble,
     RemoteMeanEnsemble,
@@ -59,6 +59,7 @@ class PlugInHost:
         self._get_definition = get_definition
         self._identity = identity
         self._leader = leader
+        self._backoff = TimeoutBackoff()
         self._description: ModelDescription | None = None
         # The last process that matched the pin. It may have ended.
         self._started: _StartedProcess | None = None
@@ -66,11 +67,12 @@ class PlugInHost:
 
     async def run_process(self, report_start: Callable[["PlugInHost"], Awaitable[None]]) -> NoReturn:
         """Start a process, call `report_start` once it can score, and raise ExpungeError once it no longer can."""
-        with contextlib.closing(ServingProcess()) as process:
+        with contextlib.closing(ServingProcess(self._backoff)) as process:
             description = await process.describe_model(self._get_definition(), self._identity)
             if self._description not in (None, description):
                 raise InvalidInputError("the plug-in's version or weight layout has changed. Restore its code")
             result = await process.run_in_thread(process.call_plug_in, "start_serving")
+            process.is_ping_enabled = True
             started = _StartedProcess(process, msgspec.convert(result, ServingState))
             while not await self._propose_pin(started):
                 await asyncio.sleep(MONITOR_INTERVAL_SECONDS)

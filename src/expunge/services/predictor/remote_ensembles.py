@@ -10,12 +10,13 @@ import weakref
 from collections.abc import Callable, Mapping
 from typing import IO
 
-from expunge.models.base import Array, Inputs, Weights, count_inputs
+from expunge.models.base import Array, Inputs, Texts, TextsWithFeatures, Weights, count_inputs
 from expunge.models.weight_memory import MappedWeights, create_memory_file, map_memory_file
 from expunge.services.plug_ins.serving_messages import decode_array, encode_inputs
-from expunge.services.plug_ins.serving_process import ServingProcess
+from expunge.services.plug_ins.serving_process import LOAD_TIMEOUT_SECONDS, ServingProcess
 
-# A batch may take this long, plus this multiple of what its calls would take with a short input.
+# A batch may take this long, times the factor of `TimeoutBackoff`. Each input adds SCORING_TIMEOUT_RATIO times the
+# duration of the probe input. Each byte adds that duration once, which is 4 times the probe's cost of a byte.
 MIN_SCORING_TIMEOUT_SECONDS = 10
 SCORING_TIMEOUT_RATIO = 100
 
@@ -57,8 +58,14 @@ class RemoteEnsemble:
     def compute_scores(self, inputs: Inputs) -> Array:
         process, probe_seconds = self._get_process()
         self.send_weights(process)
-        expected_seconds = probe_seconds * self._call_count * count_inputs(inputs)
-        timeout_seconds = MIN_SCORING_TIMEOUT_SECONDS + SCORING_TIMEOUT_RATIO * expected_seconds
+        input_seconds = probe_seconds * self._call_count
+        texts = inputs.texts if isinstance(inputs, TextsWithFeatures) else inputs
+        byte_count = int(texts.offsets[-1] - texts.offsets[0]) if isinstance(texts, Texts) else 0
+        timeout_seconds = (
+            MIN_SCORING_TIMEOUT_SECONDS * process.backoff.get_factor()
+            + SCORING_TIMEOUT_RATIO * input_seconds * count_inputs(inputs)
+            + min(input_seconds * byte_count, LOAD_TIMEOUT_SECONDS)
+        )
         scores = process.call_plug_in("compute_scores", self.id, encode_inputs(inputs), timeout_seconds=timeout_seconds)
         return decode_array(scores)
 

@@ -1,7 +1,6 @@
 """Scores batches, and estimates how long that takes."""
 
 import asyncio
-import contextlib
 import logging
 import math
 import time
@@ -15,7 +14,7 @@ from expunge.models.base import Array, Inputs, get_logit_shape
 from expunge.models.ensemble import ServedEnsemble
 from expunge.models.validation import create_probe_input
 from expunge.services.plug_ins.process import PlugInError
-from expunge.services.plug_ins.serving_process import PlugInUnavailableError
+from expunge.services.plug_ins.serving_process import FatalCallError, PlugInUnavailableError
 from expunge.services.predictor.inputs import pack_inputs, pack_texts_with_features
 from expunge.services.predictor.plug_in_host import PinnedEnsemble
 
@@ -57,7 +56,7 @@ class Scorer:
     def __init__(self) -> None:
         self.call_seconds = self._input_seconds = self._byte_seconds = 0.0
         self._calibrated_voter_count = 0
-        self._is_remote = False
+        self.is_remote = False
 
     def is_calibrated(self, ensemble: ServedEnsemble) -> bool:
         return 1 / MAX_VOTER_COUNT_RATIO <= self._calibrated_voter_count / ensemble.voter_count <= MAX_VOTER_COUNT_RATIO
@@ -66,25 +65,36 @@ class Scorer:
         """Call this when the model changes. The old rates remain until the next calibration."""
         self._calibrated_voter_count = 0
 
-    async def calibrate_costs(self, ensemble: ServedEnsemble, config: EnsembleConfig) -> None:
-        """Measure one call. Until batches show otherwise, each further input is assumed to cost as much."""
+    async def calibrate_costs(self, ensemble: ServedEnsemble, config: EnsembleConfig) -> ExpungeError | None:
+        """Measure one call. Until batches show otherwise, each further input is assumed to cost as much.
+
+        If a plug-in's process does not answer a probe, change no estimate, and return the error for the requests.
+        """
         seconds, probe_input = math.inf, create_probe_input(config)
         for _ in range(PROBE_COUNT):
             # A thread's time includes its waits for the GIL, which would make a quick model look slow.
             if seconds <= MAX_INLINE_PROBE_SECONDS and not is_remote(ensemble):
-                seconds = min(seconds, self._time_probe(ensemble, probe_input))
+                result = self._time_probe(ensemble, probe_input)
             else:
-                seconds = min(seconds, await asyncio.to_thread(self._time_probe, ensemble, probe_input))
+                result = await asyncio.to_thread(self._time_probe, ensemble, probe_input)
+            if isinstance(result, ExpungeError):
+                return result
+            seconds = min(seconds, result)
         self.call_seconds = seconds + CALL_OVERHEAD_SECONDS
         if not self._calibrated_voter_count:
             self._input_seconds = self.call_seconds / 2
             self._byte_seconds = self._input_seconds / TYPICAL_INPUT_BYTES
-        self._calibrated_voter_count, self._is_remote = ensemble.voter_count, is_remote(ensemble)
+        self._calibrated_voter_count, self.is_remote = ensemble.voter_count, is_remote(ensemble)
+        return None
 
-    def _time_probe(self, ensemble: ServedEnsemble, probe_input: Inputs) -> float:
+    def _time_probe(self, ensemble: ServedEnsemble, probe_input: Inputs) -> float | ExpungeError:
         start_time = time.perf_counter()
-        with contextlib.suppress(Exception):  # `compute_scores` reports a model that raises.
+        try:
             ensemble.compute_scores(probe_input)
+        except (PlugInUnavailableError, FatalCallError) as error:
+            return PlugInUnavailableError(str(error))
+        except Exception:
+            pass  # `compute_scores` reports a model that raises.
         return time.perf_counter() - start_time
 
     def estimate_seconds(self, input_count: int, body_bytes: float) -> float:
@@ -92,7 +102,7 @@ class Scorer:
         return input_count * self._input_seconds + body_bytes * self._byte_seconds
 
     def has_quick_calls(self) -> bool:
-        return self.call_seconds <= MAX_QUICK_CALL_SECONDS and not self._is_remote
+        return self.call_seconds <= MAX_QUICK_CALL_SECONDS and not self.is_remote
 
     def can_run_inline(self, input_count: int, body_bytes: float, max_seconds: float = MAX_INLINE_SECONDS) -> bool:
         return self.call_seconds + self.estimate_seconds(input_count - 1, body_bytes) <= max_seconds

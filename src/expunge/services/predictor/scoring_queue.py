@@ -21,12 +21,14 @@ from expunge.errors import ExpungeError, NoCleanModelError, NotFoundError, Unava
 from expunge.models.base import Array
 from expunge.models.kernels.decisions import decide_labels
 from expunge.services.clock import read_lease_clock
+from expunge.services.plug_ins.serving_process import FatalCallError
 from expunge.services.predictor.metrics import PredictorMetrics
 from expunge.services.predictor.refusals import TYPICAL_REQUEST_SECONDS, RefusalPacer
 from expunge.services.predictor.request_groups import RequestGroup, ServedVersion
 from expunge.services.predictor.responses import UnpromotedEnsembleError
 from expunge.services.predictor.rounds import RoundRunner
 from expunge.services.predictor.scoring import MAX_INLINE_SECONDS, Scorer, is_remote
+from expunge.services.predictor.suspect_inputs import SuspectInputs
 from expunge.services.predictor.versions import LoadedEnsemble, VersionLoader
 
 # The inputs of a full batch cost this many calls, so at most 1/17 of the model's time goes to the calls' fixed cost.
@@ -65,6 +67,10 @@ RESTART_LIMIT_ERROR = UnavailableError(
     f"erasures replaced the version {MAX_RESTART_COUNT + 1} times while this request was scored; send fewer inputs"
 )
 LEASE_POLL_SECONDS = 0.005
+# A plug-in's short batch may hang. Later ones start beside it after this time, plus that of STANDING_BATCH_COUNT
+# batches. At most MAX_CONCURRENT_BATCH_COUNT run at once.
+STALLED_BATCH_SECONDS = 0.5
+MAX_CONCURRENT_BATCH_COUNT = 4
 
 
 @dataclass(slots=True)
@@ -103,8 +109,10 @@ class ScoringQueue:
         self._refusals = refusals
         self._tasks = tasks
         self._scorer = Scorer()
-        # One thread for each queue. The default executor is left to the loading of versions.
-        self._executor = ThreadPoolExecutor(2, "scoring")
+        # The further thread is for long requests. The default executor is left to the loading of versions.
+        self._executor = ThreadPoolExecutor(MAX_CONCURRENT_BATCH_COUNT + 1, "scoring")
+        self._remote_batches: set[asyncio.Task[None]] = set()
+        self._suspect_inputs = SuspectInputs()
         self._uncalibrated_groups: list[RequestGroup] = []
         # Each short request with its estimated seconds.
         self._short_requests: deque[tuple[RequestGroup, float]] = deque()
@@ -124,7 +132,8 @@ class ScoringQueue:
     def is_idle(self) -> bool:
         """Return whether every request that was submitted has its answer."""
         has_long_requests = self._long_requests or self._started_requests
-        return self._short_busy_since is None and not has_long_requests and not self._uncalibrated_groups
+        has_short_requests = self._short_busy_since is not None or self._remote_batches
+        return not (has_short_requests or has_long_requests or self._uncalibrated_groups)
 
     def submit_groups(self, groups: list[RequestGroup], now: float) -> None:
         """Answer `groups`, which the lease has admitted at the applied version, at that version or a later one."""
@@ -188,10 +197,18 @@ class ScoringQueue:
         return None
 
     async def _calibrate_scorer(self, loaded: LoadedEnsemble) -> None:
-        await self._scorer.calibrate_costs(loaded.ensemble, loaded.served.config)
+        error = await self._scorer.calibrate_costs(loaded.ensemble, loaded.served.config)
         now = await self._wait_for_renewal()
         groups, self._uncalibrated_groups = self._uncalibrated_groups, []
-        self.submit_groups(groups, now)
+        if error is None:
+            self.submit_groups(groups, now)
+        else:
+            self._send_scores(groups, loaded.served, self._convert_error(loaded, error))
+
+    def _convert_error(self, loaded: LoadedEnsemble, error: ExpungeError) -> ExpungeError:
+        if isinstance(error, UnavailableError) and loaded.id != self._loader.catalog.promoted_id:
+            return UnpromotedEnsembleError(f"ensemble {loaded.served.ensemble_name} cannot answer: {error}")
+        return error
 
     def _get_batch_seconds(self) -> float:
         min_seconds = MAX_INLINE_SECONDS if self._scorer.has_quick_calls() else MIN_THREAD_BATCH_SECONDS
@@ -209,9 +226,7 @@ class ScoringQueue:
         )
         if is_remote(loaded.ensemble) or not self._scorer.can_run_queued_batch_inline(len(inputs), body_bytes):
             scores = await asyncio.get_running_loop().run_in_executor(self._executor, compute_scores)
-            if isinstance(scores, UnavailableError) and loaded.id != self._loader.catalog.promoted_id:
-                return UnpromotedEnsembleError(f"ensemble {loaded.served.ensemble_name} cannot answer: {scores}")
-            return scores
+            return self._convert_error(loaded, scores) if isinstance(scores, ExpungeError) else scores
         start_cpu_seconds = time.thread_time()
         scores = compute_scores()
         self._refusals.model_seconds += time.thread_time() - start_cpu_seconds
@@ -241,9 +256,16 @@ class ScoringQueue:
     async def _serve_short_requests(self) -> None:
         while self._short_requests:
             if groups := [group for group in self._take_short_batch() if not _is_abandoned(group)]:
-                await self._answer_short_batch(groups)
-            self._bisection_start_time = math.inf
+                await (self._start_remote_batch if self._scorer.is_remote else self._answer_short_batch)(groups)
         self._short_busy_since = None
+
+    async def _start_remote_batch(self, groups: list[RequestGroup]) -> None:
+        """Return once `groups` are answered, or once their batch has stalled and another one may start."""
+        self._remote_batches.add(task := self._tasks.create_task(self._answer_short_batch(groups)))
+        task.add_done_callback(self._remote_batches.discard)
+        await asyncio.wait([task], timeout=STALLED_BATCH_SECONDS + STANDING_BATCH_COUNT * self._get_batch_seconds())
+        if len(self._remote_batches) >= MAX_CONCURRENT_BATCH_COUNT:
+            await asyncio.wait(self._remote_batches, return_when=asyncio.FIRST_COMPLETED)
 
     async def _answer_short_batch(self, groups: list[RequestGroup]) -> None:
         """Bisect a batch on which the model fails, so that only the requests that cause the error get it.
@@ -264,18 +286,25 @@ class ScoringQueue:
         for batch in batches:
             for group in batch:
                 self._refusals.refuse_requests(group)
+        self._bisection_start_time = math.inf
 
     def _is_bisection_overdue(self, now: float) -> bool:
         return now > self._bisection_start_time + BURST_SECONDS
 
     async def _score_short_batch(self, groups: list[RequestGroup]) -> bool:
-        """Answer `groups`. Return False, and answer nothing, if the model fails on the inputs of several requests."""
+        """Answer `groups`. Return False, and answer nothing, if the model fails, or may crash, on several requests."""
         inputs, body_bytes = _concatenate_inputs(groups)
+        if self._suspect_inputs.contains_any(inputs) and _count_requests(groups) > 1:
+            return False
         for _ in range(MAX_RESTART_COUNT + 1):
             if (loaded := self._select_version(groups, await self._wait_for_renewal())) is None:
                 return True
             pinned_version = self._loader.pin_version()
             scores = await self._run_batch(loaded, inputs, body_bytes)
+            if isinstance(scores, FatalCallError):
+                self._suspect_inputs.add_inputs(inputs)
+            elif not isinstance(scores, ExpungeError):
+                self._suspect_inputs.discard_inputs(inputs)
             if not self._loader.is_pin_revoked(pinned_version):
                 if is_answered := not _is_shared_failure(groups, scores):
                     self._send_scores(groups, loaded.served, scores)
