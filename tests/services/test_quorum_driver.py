@@ -2,13 +2,14 @@
 
 from time import sleep as block_event_loop
 from types import SimpleNamespace
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
 from expunge.config import ClusterConfig, NodeConfig, ProcessSettings, QuorumChange
 from expunge.errors import InvalidInputError, UnavailableError
-from expunge.protocol import ChangeQuorum
+from expunge.protocol import ChangeQuorum, RemoveNode
+from expunge.services.controller import quorum_driver
 from expunge.services.controller.quorum_driver import QuorumDriver
 from expunge.services.controller.quorum_probe import PROBE_TIMEOUT_SECONDS
 from expunge.storage.quorum_view import QUORUM_KEY
@@ -47,3 +48,36 @@ async def test_timeouts_during_a_stall_of_the_leader_do_not_refuse_a_removal(tmp
         await driver.handle_request(request, machine)
     silent_ports.clear()
     assert (await driver.handle_request(request, machine)).quorum.change == QuorumChange("remove", NODES[0])
+
+
+async def test_reverted_addition_for_a_removed_member_waits_for_the_timeout_and_ranks_last(tmp_path, monkeypatch):
+    cluster = ClusterConfig(nodes=NODES[:3], metadata="sqlite")
+    config = create_config(cluster=cluster)
+    settings = ProcessSettings(
+        role="controller", node=NODES[1], node_directory=str(tmp_path), config=config, secrets=SECRETS
+    )
+
+    async def call_peer(pool, host, port, request, timeout_seconds):
+        return SimpleNamespace(node_name=NODES[port // 1000 - 1].name)
+
+    monkeypatch.setattr(RpcPool, "call", call_peer)
+    clock = SimpleNamespace(monotonic=Mock(return_value=0))
+    monkeypatch.setattr(quorum_driver, "time", clock)
+    membership = Mock(
+        list_storage_nodes=lambda: NODES[1:],
+        list_running_members=lambda now: [Mock(record=Mock(node=node)) for node in NODES[1:]],
+        is_removed=lambda name: name == "a",
+        describe_name_conflict=lambda *_: None,
+    )
+    driver, machine = QuorumDriver(settings, FaultyStore()), Mock(membership=membership)
+
+    async def plan_replacement():
+        await driver.handle_removal(RemoveNode("a"), machine, AsyncMock())
+        return driver.get_progress().quorum.change
+
+    assert await plan_replacement() == QuorumChange("add", NODES[3])
+    assert (await driver.handle_request(ChangeQuorum("remove", "d", None), machine)).quorum.change is None
+    clock.monotonic.return_value = cluster.replacement_timeout_seconds - 1
+    assert await plan_replacement() is None
+    clock.monotonic.return_value = cluster.replacement_timeout_seconds
+    assert await plan_replacement() == QuorumChange("add", NODES[4])

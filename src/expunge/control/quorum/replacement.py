@@ -10,6 +10,7 @@ A removed node that still runs leaves after its successor has joined.
 """
 
 import contextlib
+import math
 from collections import Counter
 from collections.abc import Collection, Sequence
 
@@ -33,6 +34,13 @@ class ReplacementPlanner:
         self._failure_times: dict[NodeConfig, float] = {}
         self._generation, self._generation_time = -1, 0.0
         self._reverted_counts = Counter[NodeConfig]()
+        # Before this time, no successor is added for a removed member that still answers.
+        self._next_addition_time = -math.inf
+
+    def record_operator_reversal(self, node: NodeConfig, now: float) -> None:
+        """Rank `node`, whose addition is reverted, last, and give the operator one timeout to choose a successor."""
+        self._reverted_counts[node] += 1
+        self._next_addition_time = now + self._timeout_seconds
 
     def plan_change(
         self,
@@ -80,7 +88,7 @@ class ReplacementPlanner:
                 if record := _plan_removal(quorum, member, reachable_members):
                     return record
             elif member in reachable_members:
-                if record := self._plan_addition(quorum, successors):
+                if now >= self._next_addition_time and (record := self._plan_addition(quorum, successors)):
                     return replace(record, vacancy=member)
             elif successors and (record := _plan_removal(quorum, member, reachable_members)):
                 return replace(record, vacancy=member)

@@ -125,6 +125,8 @@ class QuorumDriver:
                 raise UnavailableError(f"{request.name} was removed from the cluster, and has not joined again")
             if is_removal and (reason := find_service_blocker(next_quorum, unreachable_names)):
                 raise InvalidInputError(reason)
+            if quorum.change and quorum.change.action == "add":
+                self._planner.record_operator_reversal(quorum.change.node, time.monotonic())
             await self._commit_quorum(stored_data, next_quorum)
         return QuorumProgress(next_quorum, self._wait_reason if next_quorum.change else None)
 
