@@ -290,6 +290,8 @@ No program can decide these cases. Each entry has the argument.
 
 ## Fixed bugs
 
+- [The leader repeats an addition that the operator has reverted](bugs/reverted-automatic-addition-restarts.md)
+- [`drain` moves the seat and then fails at a gateway of 0.8.0](bugs/drain-fails-against-previous-release.md)
 - [A disk that is mounted under a running store can get a new id](bugs/store-overwrites-id-of-mounted-disk.md)
 - [A rebalance in an outage of the archive stops all later erasures](bugs/kafka-rebalance-stops-erasures.md)
 - [Erasures that keep arriving for a few shards starve every other shard](bugs/scheduler-urgent-shards-starve-others.md)

@@ -172,6 +172,8 @@ DEFER_ID_SEARCH_HEADER = "Expunge-Defer-Id-Search"
 # They make a request that is delivered late fail. A gateway of release 0.8.0 ignores them.
 SEEN_VERSION_HEADER = "Expunge-Seen-Version"
 SEEN_CUTOFF_HEADER = "Expunge-Seen-Cutoff"
+# Marks a node's removal as a drain. A gateway of release 0.8.0 ignores it, but refuses an unknown query parameter.
+DRAIN_HEADER = "Expunge-Drain"
 
 
 class DeferredIdSearch(Struct, frozen=True):

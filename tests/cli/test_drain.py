@@ -11,7 +11,7 @@ from expunge.config import NodeConfig
 from expunge.control.status.health import add_verdict, create_problem
 from expunge.control.status.stop_check import find_stop_blocker
 from expunge.control.status.summary import create_status
-from expunge.errors import InvalidInputError
+from expunge.errors import ConflictError, InvalidInputError
 from tests.support.control import ControlDriver
 
 BASE_STATUS = create_status(ControlDriver().machine, "a1", 0)
@@ -65,6 +65,14 @@ def test_drain_is_refused_if_the_seat_would_give_a_zone_the_majority():
 def test_drain_is_refused_before_it_changes_anything(name, changes, message):
     with pytest.raises(InvalidInputError, match=message):
         check_node_can_leave(build_status(**changes), name)
+
+
+@pytest.mark.parametrize("changes", [{"codes": ["unread_data"]}, {"a1": {"has_reported": False}}])
+def test_drain_checks_for_unread_data_itself_until_the_upgrade_is_finalized(changes):
+    status = build_status(**changes)
+    check_node_can_leave(replace(status, cluster_version=2), "a1")
+    with pytest.raises(ConflictError, match="unread"):
+        check_node_can_leave(replace(status, cluster_version=1), "a1")
 
 
 @pytest.mark.parametrize("missing_count", [0, 1])

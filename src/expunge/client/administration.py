@@ -8,6 +8,7 @@ from typing import Any, BinaryIO
 from urllib.parse import quote, urlencode
 
 from expunge.api import (
+    DRAIN_HEADER,
     SEEN_CUTOFF_HEADER,
     SEEN_VERSION_HEADER,
     AuditResult,
@@ -15,6 +16,7 @@ from expunge.api import (
     ClusterVersion,
     EnsembleList,
     EnsembleStatus,
+    Problem,
     Promotion,
     QuorumStatus,
     RecoveryAcceptance,
@@ -32,6 +34,7 @@ from expunge.client.session import JSON_HEADERS, HttpRequest, decode_reply
 from expunge.client.version_order import VersionOrder
 from expunge.config import TrainingSpecification, check_json_values
 from expunge.errors import (
+    ConflictError,
     ExpungeError,
     InvalidInputError,
     StateChangedError,
@@ -47,6 +50,21 @@ BUILD_FAILURE_SECONDS = 15
 def get_ensemble_path(name: str) -> str:
     check_ensemble_name(name)
     return f"/v1/ensembles/{name}"
+
+
+def list_previous_disk_problems(status: ClusterStatus, name: str) -> list[Problem]:
+    problems = [problem for problem in status.problems if problem.code == "unswept_directory"]
+    return [problem for problem in problems if f"remove-node {name}@" in problem.message]
+
+
+def check_unfinalized_drain(status: ClusterStatus, name: str) -> None:
+    """Below cluster version 2, a gateway or a leader of release 0.8.0 may execute a drain as `remove-node`."""
+    problems = [problem for problem in status.problems if problem.code == "unread_data"]
+    if status.cluster_version < 2 and (problems := problems + list_previous_disk_problems(status, name)):
+        raise ConflictError(
+            f"release 0.8.0 could declare unread data or a previous disk of {name} destroyed: first run `expunge"
+            f" finalize-upgrade`, or resolve this problem. {problems[0].message}"
+        )
 
 
 class AdministrationClient:
@@ -243,10 +261,13 @@ class AdministrationClient:
 
     async def remove_node(self, name: str, *, is_drain: bool = False) -> None:
         """Declare the disks of the node `name` destroyed. `is_drain` is the last step of `expunge drain`."""
-        nodes = (await self._fetch_cluster_status()).nodes
-        disk_id = next((node.disk_id for node in nodes if node.name == name), "")
-        query = urlencode({"disk_id": disk_id} | ({"drain": "true"} if is_drain else {}))
-        await self._gateways.call_long_running(HttpRequest("DELETE", f"/v1/nodes/{quote(name, safe='')}?{query}"))
+        status, headers = await self._fetch_cluster_status(), dict(JSON_HEADERS)
+        if is_drain:
+            check_unfinalized_drain(status, name)
+            headers[DRAIN_HEADER] = "true"
+        query = urlencode({"disk_id": next((node.disk_id for node in status.nodes if node.name == name), "")})
+        path = f"/v1/nodes/{quote(name, safe='')}?{query}"
+        await self._gateways.call_long_running(HttpRequest("DELETE", path, headers=headers))
 
     async def add_quorum_member(self, name: str, timeout_seconds: float = 120) -> QuorumStatus:
         """Make the running node `name` a member of the quorum. After UnavailableError, the change may continue."""

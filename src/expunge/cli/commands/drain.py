@@ -7,12 +7,13 @@ from expunge.api import ClusterStatus
 from expunge.cli.connection import DEFAULT_CONNECTION, ConnectionOptions, open_client
 from expunge.cli.copy_progress import check_wait_seconds, wait_for_copies
 from expunge.cli.output import print_result
+from expunge.client.administration import check_unfinalized_drain, list_previous_disk_problems
 from expunge.client.sync_client import Client
 from expunge.config import NodeConfig
 from expunge.control.quorum.changes import MIN_MEMBER_COUNT
 from expunge.control.quorum.successors import rank_successors
 from expunge.control.replicas import REPLICA_COUNT
-from expunge.errors import InvalidInputError
+from expunge.errors import ConflictError, InvalidInputError
 
 
 def run_drain(
@@ -35,9 +36,8 @@ def run_drain(
     with open_client(connection) as client:
         successor_name, status = drain_node(client, name, time.monotonic() + wait_seconds)
     text = f"Drained {name}. Stop it, and delete its disk."
-    for problem in status.problems:
-        if problem.code == "unswept_directory" and f"remove-node {name}@" in problem.message:
-            text += f"\n{problem.message}"
+    for problem in list_previous_disk_problems(status, name):
+        text += f"\n{problem.message}"
     print_result({"drained_node": name, "new_quorum_member": successor_name}, text, json)
 
 
@@ -64,6 +64,9 @@ def check_node_can_leave(status: ClusterStatus, name: str) -> None:
         )
     if sum(node.is_store_up for node in status.nodes) <= REPLICA_COUNT:
         raise InvalidInputError(f"without {name}, fewer than {REPLICA_COUNT} running nodes would remain: add one first")
+    if status.cluster_version < 2 and not node.has_reported:
+        raise ConflictError(f"{name} has not reported to the leader whether it has unread data: repeat the command")
+    check_unfinalized_drain(status, name)
 
 
 def select_successor_name(status: ClusterStatus, name: str) -> str | None:

@@ -93,8 +93,6 @@ Value = TypeVar("Value")
 class NodeQuery(Struct):
     # The removal is refused if the node has another disk than this `disk_id` of its status.
     disk_id: str | None = None
-    # Removes only the current disk, and is refused if the cluster needs the node.
-    drain: bool = False
 
 
 def _decode_header(request: Request, name: str, value_type: type[Value]) -> Value | None:
@@ -191,7 +189,15 @@ class CoreRoutes:
                 Contract(api.AuditResult, query=EnsembleQuery),
             ),
             Endpoint(
-                "DELETE", "/v1/nodes/{name}", "admin", self.remove_node, Contract(api.RemovedNode, query=NodeQuery)
+                "DELETE",
+                "/v1/nodes/{name}",
+                "admin",
+                self.remove_node,
+                Contract(
+                    api.RemovedNode,
+                    query=NodeQuery,
+                    headers={api.DRAIN_HEADER: "`true` removes only the current disk, unless the cluster needs it."},
+                ),
             ),
             Endpoint(
                 "POST",
@@ -375,7 +381,7 @@ class CoreRoutes:
 
     async def remove_node(self, request: Request) -> Response:
         """Declare a node's disk destroyed."""
-        query = decode_query(request, NodeQuery)
-        removal = protocol.RemoveNode(request.path_params["name"], query.disk_id, query.drain)
+        is_drain = bool(_decode_header(request, api.DRAIN_HEADER, bool))
+        removal = protocol.RemoveNode(request.path_params["name"], decode_query(request, NodeQuery).disk_id, is_drain)
         await self._context.submit_change(request, removal)
         return create_json_response(api.RemovedNode(request.path_params["name"]))
