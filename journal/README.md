@@ -290,6 +290,9 @@ No program can decide these cases. Each entry has the argument.
 
 ## Fixed bugs
 
+- [A member's restart hands its seat to the machine that it replaced](bugs/restart-hands-seat-to-replaced-machine.md)
+- [A new objects directory vacates a member's seat, and predictions stop](bugs/new-objects-directory-vacates-seat.md)
+- [After `chown`, a volume at a new address counts as a copy, and purges stop](bugs/chown-makes-volume-a-copy.md)
 - [The leader repeats an addition that the operator has reverted](bugs/reverted-automatic-addition-restarts.md)
 - [`drain` moves the seat and then fails at a gateway of 0.8.0](bugs/drain-fails-against-previous-release.md)
 - [A disk that is mounted under a running store can get a new id](bugs/store-overwrites-id-of-mounted-disk.md)

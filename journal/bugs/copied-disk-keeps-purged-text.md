@@ -16,7 +16,7 @@ The copy has the same disk id and path, so it counted as the disk itself, attach
 
 ## Fix
 
-A store reports the inode number and the change time of its file `disk_id`. No copy of the files preserves the latter. If they change together with the host, the old
+A store reports the inode number and the [birth time](chown-makes-volume-a-copy.md) of its file `disk_id`. No copy of the files preserves the latter. If they change together with the host, the old
 directory is a previous one.
 
 A block-level clone has the same bytes as an attached disk. A copy under the same host name looks like a return to a snapshot. The runbook states both.
@@ -27,7 +27,7 @@ A wait after every change of host would stop purges for each volume that a platf
 
 ## Cost
 
-A `chown` together with a move makes purges wait for `remove-node NAME@ID`. A member's record has one more field, which 0.8.0 ignores.
+On a file system without birth times, a `chown` together with a move makes purges wait for `remove-node NAME@ID`. A member's record has one more field, which 0.8.0 ignores.
 
 ## Tests
 

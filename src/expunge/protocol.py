@@ -323,7 +323,7 @@ class PollGrantor(Request[GrantorUpdate], frozen=True):
     # Every grant of the node's earlier grantor processes has expired.
     has_recovered: bool
     known_min_version: int
-    # See `control/nodes/seat_disks.py`. Empty under `expunge up`, and before 0.9.0.
+    # `PollSweep.node_disk_id`. See `control/nodes/seat_disks.py`. Empty under `expunge up`, and before 0.9.0.
     disk_id: str = ""
 
 
@@ -478,6 +478,11 @@ class PollSweep(Request[SweepView], frozen=True):
     needs_compaction: bool = False
     # Differs in a copy of the node directory's files, which has the same `disk_id`. Empty before 0.9.0.
     copy_id: str = ""
+    # Unlike `disk_id`, it does not change with the objects directory. See `PollGrantor.disk_id`. Empty before 0.9.0.
+    node_disk_id: str = ""
+    # No peer has confirmed, directly before this poll, that the address of `node` leads to the sender. A leader that
+    # needs the confirmation raises ConflictError.
+    is_address_unconfirmed: bool = False
 
 
 # Gateways

@@ -1,6 +1,7 @@
 """A purge waits for every disk that is known to be able to hold records."""
 
 import shutil
+import time
 
 import pytest
 from msgspec.structs import replace
@@ -13,8 +14,9 @@ from expunge.control.nodes.membership import (
 )
 from expunge.control.state.write_batch import WriteBatch
 from expunge.control.status.summary import create_status
-from expunge.errors import ForbiddenError, UnavailableError
-from expunge.services.store.node_directory import load_disk_id, read_copy_id
+from expunge.errors import ConflictError, ForbiddenError, UnavailableError
+from expunge.services.store.node_directory import find_node_disk_id, load_disk_id, read_copy_id
+from expunge.storage.disk.birth_time import read_birth_time_ns
 from tests.support.control import NODES, ControlDriver
 
 NODE = NODES[2]
@@ -214,3 +216,32 @@ def test_copy_id_changes_with_a_copy_and_not_with_a_move(tmp_path):
     copied_directory = shutil.copytree(moved_directory, tmp_path / "original")
     assert load_disk_id(moved_directory) == load_disk_id(copied_directory) == disk_id
     assert read_copy_id(moved_directory) == copy_id != read_copy_id(copied_directory)
+
+
+def test_copy_id_does_not_change_with_permissions(tmp_path):
+    load_disk_id(tmp_path)
+    path, copy_id = tmp_path / "disk_id", read_copy_id(tmp_path)
+    if (birth_time_ns := read_birth_time_ns(path)) is None:
+        pytest.skip("the file system of tmp_path reports no birth time")
+    change_time_ns = path.stat().st_ctime_ns
+    assert birth_time_ns / 1e9 == pytest.approx(time.time(), abs=600)
+    while path.stat().st_ctime_ns == change_time_ns:
+        path.chmod(0o660)
+    assert read_copy_id(tmp_path) == copy_id
+
+
+def test_node_disk_id_does_not_change_with_the_objects_directory(tmp_path):
+    disk_id = load_disk_id(tmp_path)
+    shutil.rmtree(tmp_path / "objects")
+    assert load_disk_id(tmp_path) != disk_id == find_node_disk_id(tmp_path)
+
+
+def test_superseded_disk_returns_only_with_a_confirmed_address(driver):
+    driver.run_iteration(replace(FIRST_POLL, disk_id="successor", is_address_unconfirmed=True))
+    driver.advance_time(DRAINING_TIMEOUT_SECONDS + 1)
+    members = driver.machine.membership.members
+    with pytest.raises(ConflictError, match="replaced machine"):
+        driver.run_iteration(replace(FIRST_POLL, is_address_unconfirmed=True))
+    assert members[NODE.name].record.disk_id == "successor"
+    driver.run_iteration(FIRST_POLL)
+    assert members[NODE.name].record.disk_id == FIRST_POLL.disk_id

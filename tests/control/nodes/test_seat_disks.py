@@ -122,3 +122,22 @@ def test_majority_of_emptied_members_waits_only_for_the_others(driver):
     assert not driver.can_grant_lease("new new-second")
     driver.run_machines("new new-second third")
     assert driver.can_grant_lease("new new-second") and driver.is_counted("new")
+
+
+def test_new_objects_directory_keeps_the_seat_while_another_member_is_down(driver):
+    generation = driver.quorum.generation
+    driver.run_iteration(PollSweep(MACHINES["old"], "new-objects", node_disk_id="old"))
+    driver.run_machines("old second")
+    assert driver.can_grant_lease("old second") and driver.is_counted("old")
+    assert driver.quorum.generation == generation
+
+
+def test_declaration_of_an_earlier_objects_directory_does_not_end_the_wait(driver):
+    driver.run_iteration(PollSweep(MACHINES["old"], "new-objects", node_disk_id="old"))
+    driver.run_iteration(*map(RemoveNode, driver.machine.membership.previous_directories))
+    driver.replace_disk()
+    driver.run_machines("new second")
+    assert not driver.can_grant_lease("new second")
+    driver.run_iteration(*map(RemoveNode, driver.machine.membership.previous_directories))
+    driver.run_machines("new second")
+    assert driver.can_grant_lease("new second")

@@ -10,9 +10,10 @@ from collections.abc import Mapping
 import msgspec
 
 from expunge.cluster.etcd.version import check_joining_version, parse_etcd_version, read_etcd_version
-from expunge.cluster.quorum_synchronizer import PEER_TIMEOUT_SECONDS, QuorumSynchronizer
+from expunge.cluster.quorum_synchronizer import QuorumSynchronizer
 from expunge.config import ProcessSettings, Quorum, QuorumChange
 from expunge.errors import UnavailableError
+from expunge.services.address_check import find_start_ids
 from expunge.storage.metadata.etcd_connection import EtcdConnection, get_managed_url
 from expunge.storage.metadata.etcd_members import (
     EtcdMemberRecord,
@@ -22,7 +23,7 @@ from expunge.storage.metadata.etcd_members import (
     remove_etcd_member,
 )
 from expunge.storage.metadata.etcd_metadata import EtcdMetadataStore
-from expunge.storage.quorum_view import QUORUM_KEY, FindStartId
+from expunge.storage.quorum_view import QUORUM_KEY
 from expunge.transport.rpc import RpcPool
 
 
@@ -47,10 +48,8 @@ def select_joining_members(
 
 
 async def check_address_is_own(settings: ProcessSettings, quorum: Quorum, pool: RpcPool) -> None:
-    """A replaced machine that returns would expel its successor. Only a peer's lookup counts, as hosts files differ."""
-    peers = [node for node in quorum.members if node != settings.node]
-    start_ids = await pool.call_nodes(peers, "supervisor", FindStartId(settings.node), 2 * PEER_TIMEOUT_SECONDS)
-    if set(start_ids.values()) - {"", settings.start_id}:
+    """A replaced machine that returns would expel its successor."""
+    if await find_start_ids(settings, quorum, pool) - {settings.start_id}:
         raise UnavailableError(f"its peers reach another machine at {settings.node.host}: stop the replaced one")
 
 

@@ -31,13 +31,22 @@ from expunge.config import ClusterConfig, NodeConfig
 from expunge.control.nodes.placement import Placement
 from expunge.control.state.deltas import compute_list_digest, compute_nodes_digest
 from expunge.control.state.write_batch import WriteBatch, load_values
-from expunge.errors import ForbiddenError, InvalidInputError, NotFoundError, StateChangedError, UnavailableError
+from expunge.errors import (
+    ConflictError,
+    ForbiddenError,
+    InvalidInputError,
+    NotFoundError,
+    StateChangedError,
+    UnavailableError,
+)
 from expunge.protocol import PlacedNode, PollSweep
 
 # The operator has declared a draining store's disk destroyed, so purges wait for it only while it polls.
 DRAINING_TIMEOUT_SECONDS = 5
 # The id of the disk that a node had before the whole cluster started on empty ones.
 _UNKNOWN_DISK_ID = "unknown"
+# From this version on, every supervisor answers FindStartId.
+_ADDRESS_CHECK_CLUSTER_VERSION = 2
 _MEMBER_PREFIX = "member/"
 _PREVIOUS_DIRECTORY_PREFIX = "previous-directory/"
 _DRAINING_PREFIX = "draining-disk/"
@@ -266,7 +275,7 @@ class Membership:
             member = member or self._start_draining(Member(record))
         else:
             if member is not None and (member.record.node != record.node or self._is_superseded(record, member)):
-                self._check_member_has_stopped(member, record, request.last_attempt_id > 0, now)
+                self._check_takeover(member, record, request, now)
             if member is None or not member.record.disk_id:
                 if request.disk_list_digest:
                     raise StateChangedError(f"the leader knows no disk of {record.node.name}, and needs its disk list")
@@ -348,16 +357,22 @@ class Membership:
         # Without a directory, the member is a node of `expunge up`, or has not run since a restore wrote its disk.
         return is_known and bool(member.record.directory) and sender.disk_id != member.record.disk_id
 
-    def _check_member_has_stopped(self, member: Member, sender: MemberRecord, has_objects: bool, now: float) -> None:
-        """Two running stores with one name would otherwise replace each other at every poll."""
+    def _check_takeover(self, member: Member, sender: MemberRecord, request: PollSweep, now: float) -> None:
+        """Two running stores with one name would otherwise replace each other at every poll.
+
+        And a replaced machine that no node can call would take the place of its successor during each restart.
+        """
         has_moved = sender.disk_id == member.record.disk_id and member.report is None
-        if member.record.disk_id and not has_moved and not self.has_timed_out(member, now):
+        is_running = bool(member.record.disk_id) and not has_moved and not self.has_timed_out(member, now)
+        can_confirm = self._catalog is not None and self._catalog.cluster_version >= _ADDRESS_CHECK_CLUSTER_VERSION
+        if is_running or (can_confirm and request.is_address_unconfirmed and sender.node == member.record.node):
             member.duplicate_node, member.duplicate_contact_time = sender.node, now
             # A refused store gets no view, so it does not sweep.
-            is_unswept = has_objects and _has_left_directory(sender, member.record)
+            is_unswept = request.last_attempt_id > 0 and _has_left_directory(sender, member.record)
             if is_unswept and sender.get_directory_id() not in self.previous_directories:
                 self._save_previous_directory(sender)
-            raise UnavailableError(self.describe_name_conflict(sender.node.name, now))
+            message = self.describe_name_conflict(sender.node.name, now)
+            raise UnavailableError(message) if is_running else ConflictError(message)
 
     def _is_directory_deleted(self, previous: MemberRecord, request: PollSweep) -> bool:
         """An absent directory may be unmounted, unless its disk has moved to the sender, or the sender has seen it."""

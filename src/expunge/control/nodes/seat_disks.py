@@ -30,11 +30,14 @@ SEAT_DISKS_CLUSTER_VERSION = 2
 
 
 class Seat(Message, frozen=True):
+    # See `PollSweep.node_disk_id`. A new objects directory is no other machine, so it does not change the seat.
     disk_id: str
-    # Empty once the seat is settled.
+    # The predecessor's `store_disk_id`. Empty once the seat is settled.
     previous_disk_id: str = ""
     # The first generation that the predecessor cannot know, while the seat is vacant. Otherwise 0.
     required_generation: int = 0
+    # The last `PollSweep.disk_id` on this disk, which is the one that is declared destroyed.
+    store_disk_id: str = ""
 
 
 class SeatDiskTracker:
@@ -59,7 +62,7 @@ class SeatDiskTracker:
         return all(seat.disk_id == request.disk_id and not seat.required_generation for seat in seats)
 
     def is_report_counted(self, request: PollGrantor) -> bool:
-        return all(seat == Seat(request.disk_id) for seat in self._list_seats(request))
+        return self.may_get_updates(request) and not any(seat.previous_disk_id for seat in self._list_seats(request))
 
     def get_required_generation(self) -> int:
         """Return the generation to which the quorum's record must be raised, even without a change of members."""
@@ -86,15 +89,20 @@ class SeatDiskTracker:
         if (seat := self._seats.get(name)) is None:
             return Seat(disk_id) if (disk_id := self._polled_disk_ids.get(name)) else None
         member = self._membership.members.get(name)
-        if member and member.report and member.record.disk_id != seat.disk_id:
-            previous_disk_id = seat.previous_disk_id if seat.required_generation else seat.disk_id
-            return Seat(member.record.disk_id, previous_disk_id, self._grantors.get_generation() + 1)
+        if member and (report := member.report):
+            if (disk_id := report.node_disk_id or report.disk_id) != seat.disk_id:
+                store_disk_id = seat.store_disk_id or seat.disk_id
+                previous_disk_id = seat.previous_disk_id if seat.required_generation else store_disk_id
+                return Seat(disk_id, previous_disk_id, self._grantors.get_generation() + 1, report.disk_id)
+            if seat.store_disk_id != report.disk_id:
+                seat = replace(seat, store_disk_id=report.disk_id)
         if seat.required_generation:
             self._recovery_start_times.pop(name, None)
             return replace(seat, required_generation=0) if self._is_predecessor_excluded(seat) else seat
         if seat.previous_disk_id:
             start_time = self._recovery_start_times.setdefault(name, now)
-            return Seat(seat.disk_id) if now >= start_time + self._grantors.get_retention_seconds() else seat
+            if now >= start_time + self._grantors.get_retention_seconds():
+                return replace(seat, previous_disk_id="")
         return seat
 
     def _is_predecessor_excluded(self, seat: Seat) -> bool:

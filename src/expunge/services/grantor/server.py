@@ -23,7 +23,7 @@ from expunge.services.leader_client import LeaderCaller, LeaderClient
 from expunge.services.pacing import MIN_DELAY_SECONDS
 from expunge.services.pauses import PauseDetector
 from expunge.services.store.concurrency import run_until_stopped
-from expunge.services.store.node_directory import find_disk_id
+from expunge.services.store.node_directory import find_node_disk_id
 from expunge.storage.quorum_view import QuorumView, open_quorum_view
 from expunge.transport.rpc import RpcPool
 from expunge.transport.secrets_file import create_internal_pool, create_internal_server
@@ -159,7 +159,7 @@ class GrantorService:
     async def follow_disk(self, node_directory: Path) -> None:
         """Run until cancelled. The store creates the id, and again after a deletion. A failing disk changes nothing."""
         while True:
-            if (disk_id := await asyncio.to_thread(find_disk_id, node_directory)) not in ("", self._disk_id):
+            if (disk_id := await asyncio.to_thread(find_node_disk_id, node_directory)) not in ("", self._disk_id):
                 self._disk_id = disk_id
                 self._has_new_disk = True
                 self._may_have_changed.set()

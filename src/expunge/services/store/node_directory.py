@@ -12,6 +12,7 @@ import msgspec
 
 from expunge.errors import ExpungeError
 from expunge.protocol import UnreadData
+from expunge.storage.disk.birth_time import read_birth_time_ns
 from expunge.storage.disk.durability import create_directory, replace_file
 from expunge.storage.objects.files import get_objects_directory
 
@@ -30,17 +31,17 @@ def load_disk_id(node_directory: Path) -> str:
     return _read_disk_id(node_directory)
 
 
-def find_disk_id(node_directory: Path) -> str:
-    """Return the id that the node's store has created, or an empty string."""
+def find_node_disk_id(node_directory: Path) -> str:
+    """Return the id of `node_directory` without its objects directory, or "" until the store creates it."""
     with contextlib.suppress(OSError):
-        return _read_disk_id(node_directory)
+        return _read_id(_list_id_paths(node_directory)[0])
     return ""
 
 
 def read_copy_id(node_directory: Path) -> str:
-    """Return a value that a mount on another machine preserves, and that no copy of the files does."""
-    status = _list_id_paths(node_directory)[0].stat()
-    return f"{status.st_ino}:{status.st_ctime_ns}"
+    """Return a value that `chown` and a mount on another machine preserve, and that a copy of the files does not."""
+    path = _list_id_paths(node_directory)[0]
+    return f"{path.stat().st_ino}:{read_birth_time_ns(path) or path.stat().st_ctime_ns}"
 
 
 def _create_missing_ids(node_directory: Path) -> None:
@@ -63,14 +64,15 @@ def _list_id_paths(node_directory: Path) -> tuple[Path, Path, Path]:
     return node_directory / "disk_id", objects_directory / ".directory_id", node_directory / "first_objects_id"
 
 
-def _read_disk_id(node_directory: Path) -> str:
-    def read_id(path: Path) -> str:
-        return path.read_text(errors="replace").strip()
+def _read_id(path: Path) -> str:
+    return path.read_text(errors="replace").strip()
 
+
+def _read_disk_id(node_directory: Path) -> str:
     disk_path, objects_path, first_objects_path = _list_id_paths(node_directory)
     if not first_objects_path.exists():
-        return read_id(disk_path)
-    disk_id, objects_id, first_id = map(read_id, (disk_path, objects_path, first_objects_path))
+        return _read_id(disk_path)
+    disk_id, objects_id, first_id = map(_read_id, (disk_path, objects_path, first_objects_path))
     return disk_id if objects_id == first_id else hashlib.sha256(f"{disk_id}:{objects_id}".encode()).hexdigest()[:32]
 
 

@@ -14,8 +14,9 @@ from msgspec.structs import replace
 from expunge.config import ProcessSettings
 from expunge.control.erasure.purge import compute_poll_pause_seconds
 from expunge.control.state.deltas import apply_view_delta, compute_list_digest
-from expunge.errors import ForbiddenError, InvalidInputError, StateChangedError, UnavailableError
+from expunge.errors import ConflictError, ForbiddenError, InvalidInputError, StateChangedError, UnavailableError
 from expunge.protocol import PollSweep, Request, SweepView
+from expunge.services.address_check import find_start_ids
 from expunge.services.bases.server import BaseServer
 from expunge.services.bucket_check import BucketChecker
 from expunge.services.identity import create_identity
@@ -35,6 +36,7 @@ from expunge.services.store.node_directory import (
     DirectoryWatcher,
     UnreadDataFile,
     ViewFile,
+    find_node_disk_id,
     load_disk_id,
     may_hold_other_objects,
     read_copy_id,
@@ -79,11 +81,13 @@ class Store:
     ) -> None:
         node, cluster = settings.node, settings.config.cluster
         self._settings = settings
+        self._pool = pool
         self._poll_leader = poll_leader
         self._options = options
         if settings.is_restoring and not Path(settings.node_directory, "disk_id").exists():
             write_restore_marker(Path(settings.node_directory).parent)
         self._disk_id = load_disk_id(Path(settings.node_directory))
+        self._node_disk_id = find_node_disk_id(Path(settings.node_directory))
         self._copy_id = read_copy_id(Path(settings.node_directory))
         self._watcher = DirectoryWatcher(settings.node_directory, self._disk_id)
         self._disk_list = ViewFile(settings.node_directory, DISK_LIST_FILE_NAME)
@@ -322,6 +326,8 @@ class Store:
             predictor_count=config.serving.processes_per_node if "predictor" in roles else 0,
             directory="" if self._settings.is_local_cluster else self._settings.node_directory,
             copy_id=self._copy_id,
+            node_disk_id=self._node_disk_id,
+            is_address_unconfirmed=True,
             absent_directories=absent_directories,
             deleted_directories=tuple(self._seen_directories.intersection(absent_directories)),
             disk_list=self._disk_list.data,
@@ -333,7 +339,7 @@ class Store:
             last_attempt_id=max(self._initial_attempt_id, listed_attempt_id, known_view.last_attempt_id),
         )
         try:
-            return apply_view_delta(known_view, await self._send_poll(request))
+            return apply_view_delta(known_view, await self._poll_with_address_check(request))
         except UnavailableError as error:
             logger.warning("cannot reach the leader: %s", error)
             return None
@@ -342,6 +348,16 @@ class Store:
                 f"the disk of {self._settings.node.name} was removed from the cluster:"
                 f" delete the contents of {self._settings.node_directory} to rejoin ({error})"
             ) from error
+
+    async def _poll_with_address_check(self, request: PollSweep) -> SweepView:
+        """A disk that was superseded at this address may return only on the machine that the other nodes reach."""
+        try:
+            return await self._send_poll(request)
+        except ConflictError as error:
+            start_ids = await find_start_ids(self._settings, self._quorum_view.get_quorum(), self._pool)
+            if self._settings.start_id not in start_ids:
+                raise UnavailableError(f"no peer reaches this machine at {request.node.host}: {error}") from error
+        return await self._send_poll(replace(request, is_address_unconfirmed=False))
 
     async def _send_poll(self, request: PollSweep) -> SweepView:
         """The disk list has 19 kB at 200 nodes, and a leader needs it only if it knows no disk of this node."""
