@@ -21,8 +21,8 @@ Each setting and claim has a second copy with a digest, which is read if the fil
 the copies to an archive of 0.8.0, which ignores them. Writing the file again from the configuration was rejected: a restore has no proof that its configuration is the
 archive's, and no configuration has the successor.
 
-A claim also has a checksum as a last key, which 0.8.0 ignores. The settings have none, because that release would take the other bytes for damage. A flipped bit that
-leaves `layout` or `id-rules` valid is repaired by a running leader, and otherwise refused as another configuration.
+A claim also has a checksum as a last key, which 0.8.0 ignores. The settings have none, because that release would take the other bytes for damage. For a flipped bit that
+leaves a setting valid, see [the later fix](archive-flipped-bit-beats-intact-copy.md).
 
 ## Cost
 

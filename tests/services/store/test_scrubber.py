@@ -1,5 +1,6 @@
 """The scrub verifies every copy on the device, and first brings the uncached ones back into the page cache."""
 
+import errno
 import itertools
 import os
 import random
@@ -10,6 +11,7 @@ from types import SimpleNamespace
 import pytest
 
 from expunge.formats import ObjectReference
+from expunge.services.ledger.file_scrubber import FileScrubber
 from expunge.services.store import scrubber
 from expunge.services.store.options import StoreOptions
 from expunge.storage.disk.device_reads import read_from_device
@@ -101,3 +103,17 @@ def test_cached_file_is_read_from_the_device(tmp_path, size):
     assert read_from_device(path) == expected
     if os.major(path.stat().st_dev):  # A file system without a device counts no blocks.
         assert 512 * (resource.getrusage(resource.RUSAGE_SELF).ru_inblock - block_count) >= size
+
+
+def test_file_is_read_where_only_the_direct_read_is_refused(tmp_path, monkeypatch):
+    def refuse_read(*_):
+        raise OSError(errno.EINVAL, "Invalid argument")
+
+    (path := tmp_path / "file").write_bytes(b"content")
+    monkeypatch.setattr(os, "preadv", refuse_read)
+    assert read_from_device(path) == b"content"
+    modification_time = 10**18
+    os.utime(path, ns=(modification_time, modification_time))
+    with path.open("r+b") as file:
+        FileScrubber().scrub_part(file.fileno(), file.fileno())
+    assert path.stat().st_mtime_ns == modification_time

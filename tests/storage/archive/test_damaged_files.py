@@ -106,3 +106,19 @@ async def test_claim_with_a_bad_sector_is_repaired_without_its_copy(archive, dam
     shutil.rmtree(tmp_path / "primary/copies")
     damage_device(next(tmp_path.glob("primary/claims/*")))
     assert (await repair_identity(archive), await archive.read_claim()) == (1, CLAIM)
+
+
+@pytest.mark.parametrize("name", SETTINGS)
+async def test_no_flipped_bit_changes_a_setting_or_its_copy(archive, name, tmp_path):
+    data = (path := tmp_path / "primary/settings" / name).read_bytes()
+    for offset in range(len(data)):
+        path.write_bytes(data[:offset] + bytes([data[offset] ^ 1 << offset % 3]) + data[offset + 1 :])
+        assert await read_settings(archive) == SETTINGS
+        assert (await repair_identity(archive), path.read_bytes()) == (1, data)
+
+
+async def test_setting_that_an_earlier_release_has_rewritten_replaces_its_copy(archive, tmp_path):
+    (tmp_path / "primary/settings/successor").write_bytes(msgspec.json.encode(expected := ArchiveRecord("/last")))
+    assert (await archive.read_successor(), await repair_identity(archive)) == (expected, 0)
+    (tmp_path / "primary/settings/successor").write_bytes(b"")
+    assert await archive.read_successor() == expected

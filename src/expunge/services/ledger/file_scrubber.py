@@ -3,6 +3,7 @@
 A page that is not cached is read from the device by SQLite too, so the scrub of the rows finds its damage.
 """
 
+import errno
 import logging
 import os
 import time
@@ -43,5 +44,5 @@ class FileScrubber:
 def _is_on_device(direct_descriptor: int, offset: int, data: bytes) -> bool:
     try:
         return bytes(read_direct(direct_descriptor, offset, len(data))) == data
-    except OSError:
-        return False
+    except OSError as error:
+        return error.errno == errno.EINVAL  # The file system has no direct reads, so no damage is known.

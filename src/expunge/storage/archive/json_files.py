@@ -1,8 +1,9 @@
 """The archive's JSON files, without which a cluster can neither start nor acknowledge. Each has a second copy.
 
 The copy of ARCHIVE/DIRECTORY/NAME is ARCHIVE/copies/DIRECTORY_NAME: the BLAKE3 digest of the content, and the content.
-It is read only if the file is damaged, because release 0.8.0 writes the file alone. That release also compares the
-bytes of the settings with its own, so only a claim has a checksum in the file itself.
+It is used only if the file is damaged, because release 0.8.0 writes the file alone. That release also compares the
+bytes of the settings with its own, so only a claim has a checksum in the file itself. Any other file is damaged if it
+does not decode, or if it differs from its intact copy in exactly one bit.
 """
 
 import contextlib
@@ -28,19 +29,17 @@ def add_checksum(data: bytes) -> bytes:
 
 async def _read_verified_file(files: ArchiveFiles, key: str) -> bytes:
     data = await files.read_file(key)
-    if (match := _CHECKSUM_PATTERN.fullmatch(data)) and add_checksum(match[1] + b"}") != data:
-        raise DamagedFileError("it does not match its checksum")
+    if match := _CHECKSUM_PATTERN.fullmatch(data):
+        if add_checksum(match[1] + b"}") != data:
+            raise DamagedFileError("it does not match its checksum")
+    elif (int.from_bytes(data) ^ int.from_bytes(await _read_copy(files, key) or data)).bit_count() == 1:
+        raise DamagedFileError("it has a flipped bit")
     return data
 
 
 def _get_copy_key(key: str) -> str:
     *parents, directory, name = key.split("/")
     return "/".join([*parents, "copies", f"{directory}_{name}"])
-
-
-async def _list_copy_keys(files: ArchiveFiles, directory: str) -> set[str]:
-    copy_directory = _get_copy_key(f"{directory}/").rpartition("/")[0]
-    return {f"{copy_directory}/{name}" for name in await files.list_names(copy_directory)}
 
 
 async def write_json(files: ArchiveFiles, key: str, data: bytes) -> None:
@@ -53,9 +52,12 @@ async def _write_copy(files: ArchiveFiles, key: str, data: bytes) -> None:
 
 
 async def _read_copy(files: ArchiveFiles, key: str) -> bytes | None:
-    """Return None if the copy is damaged."""
+    """Return None if the copy is missing or damaged."""
+    directory, _, name = _get_copy_key(key).rpartition("/")
+    if name not in await files.list_names(directory):
+        return None
     with contextlib.suppress(DamagedFileError):
-        data = await files.read_file(_get_copy_key(key))
+        data = await files.read_file(f"{directory}/{name}")
         if compute_digest(data[_DIGEST_BYTES:]) == data[:_DIGEST_BYTES]:
             return data[_DIGEST_BYTES:]
     return None
@@ -73,9 +75,8 @@ async def read_json(files: ArchiveFiles, key: str, value_type: type[Value]) -> V
     try:
         return msgspec.json.decode(await _read_verified_file(files, key), type=value_type)
     except (DamagedFileError, msgspec.DecodeError, UnicodeDecodeError) as error:
-        if _get_copy_key(key) in await _list_copy_keys(files, key.rpartition("/")[0]):
-            with contextlib.suppress(msgspec.DecodeError):
-                return msgspec.json.decode(await _read_copy(files, key) or b"", type=value_type)
+        with contextlib.suppress(msgspec.DecodeError):
+            return msgspec.json.decode(await _read_copy(files, key) or b"", type=value_type)
         raise DamagedFileError(f"the file {key} is damaged, and has no intact copy: {error}") from error
 
 
@@ -85,11 +86,10 @@ async def repair_json(files: ArchiveFiles, directory: str, expected_data: Mappin
     `expected_data` has each content by name, or None for that of the file, if it exists, or else of its copy.
     """
     names, repaired_count = await files.list_names(directory), 0
-    copy_keys = await _list_copy_keys(files, directory)
     for name, expected in expected_data.items():
         key = f"{directory}/{name}"
         data = await _read_valid_json(files, key) if name in names else None
-        copied_data = await _read_copy(files, key) if _get_copy_key(key) in copy_keys else None
+        copied_data = await _read_copy(files, key)
         if (expected := expected or data or (copied_data if name in names else None)) is None:
             continue
         if data != expected:

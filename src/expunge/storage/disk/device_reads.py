@@ -44,5 +44,10 @@ def read_from_device(path: str | Path) -> memoryview:
     descriptor = open_direct(path)
     try:
         return read_direct(descriptor, 0, os.fstat(descriptor).st_size)
+    except OSError as error:
+        if error.errno != errno.EINVAL:
+            raise
+        evict_file(path)  # Some FUSE file systems accept the flag, and refuse each read.
+        return memoryview(Path(path).read_bytes())
     finally:
         os.close(descriptor)
