@@ -2,12 +2,16 @@
 
 import errno
 import os
+import time
 from pathlib import Path
 
 import numpy as np
 
 # A direct read needs an address, an offset and a size that are multiples of the device's block size.
 _ALIGNMENT_BYTES = 4096
+# Each fsync of etcd and of the ledger waits for the read in progress, so a step grows only after a fast one.
+_FIRST_STEP_BYTES = 128 * 1024
+_FAST_STEP_SECONDS = 0.02
 # macOS has no such flag.
 _DIRECT_FLAG = getattr(os, "O_DIRECT", 0)
 
@@ -27,9 +31,13 @@ def read_direct(descriptor: int, offset: int, size: int) -> memoryview:
     aligned_size = size + -size % _ALIGNMENT_BYTES
     memory = np.empty(aligned_size + _ALIGNMENT_BYTES, np.uint8)
     data, read_size = memory[-memory.ctypes.data % _ALIGNMENT_BYTES :][:aligned_size].data, 0
-    while read_size < size and (count := os.preadv(descriptor, [data[read_size:]], offset + read_size)):
-        if (read_size := read_size + count) % _ALIGNMENT_BYTES:
+    step_bytes = _FIRST_STEP_BYTES
+    while read_size < size:
+        start_time = time.monotonic()
+        read_size += (count := os.preadv(descriptor, [data[read_size:][:step_bytes]], offset + read_size))
+        if not count or read_size % _ALIGNMENT_BYTES:
             break
+        step_bytes *= 2 if time.monotonic() - start_time < _FAST_STEP_SECONDS else 1
     return data[: min(size, read_size)]
 
 
