@@ -96,15 +96,20 @@ def test_later_backup_brings_its_promotion_although_the_earlier_one_has_a_thresh
     assert driver.machine.shards.catalog.get_ensemble(None).name == "second"
 
 
-def test_later_backup_repairs_the_threshold_that_a_restore_of_the_previous_release_has_kept():
+@pytest.mark.parametrize("later_change", [None, "pin", "unpin"])
+def test_later_backup_repairs_the_threshold_that_a_restore_of_the_previous_release_has_kept(later_change):
     set_threshold(driver := ControlDriver(), 0.7)
     earlier_backup = take_backup(driver, is_previous_release=True)
     set_threshold(driver, 0.9)
     later_backup = take_backup(driver, is_previous_release=True)
     restore_backup(driver, earlier_backup, has_lost_disks=True)
     convert_to_previous_release(driver, original_revision=None)
+    if later_change:  # Like `finalize-upgrade`, it stores the revisions that the catalog has implied.
+        pin_file(driver, b"file")
+    if later_change == "unpin":
+        driver.run_iteration(UnpinEnsemble("default"))
     restore_backup(driver, later_backup)
-    assert get_settings(driver) == (0.9, set())
+    assert get_settings(driver)[0] == 0.9 and (later_change or not get_settings(driver)[1])
 
 
 @pytest.mark.parametrize("is_changed_by_previous_release", [False, True])

@@ -53,10 +53,12 @@ def _list_candidates(
         if ensemble is None or ensemble.specification.model != target.specification.model:
             continue
         revisions = source.get_setting_revisions(target.id)
-        if source.setting_revisions is None and backup and not backup.is_known and source is not backup.catalog:
-            # Release 0.8.0 wrote `source` in another history. Its restores and pins raised the revision too.
-            is_set_by_user = bool(ensemble.thresholds) and not _is_recovery_revision(source.revision)
-            revisions = SettingRevisions(target.id, thresholds=revisions.thresholds if is_set_by_user else 0)
+        if backup and not backup.is_known and source is not backup.catalog:
+            # `source` is of another history. The restores and pins of release 0.8.0 raised its one revision too.
+            if source.setting_revisions is None:
+                revisions = SettingRevisions(target.id, thresholds=revisions.thresholds if ensemble.thresholds else 0)
+            items = (revisions.thresholds, revisions.unpin)
+            revisions = SettingRevisions(target.id, *(0 if _is_recovery_revision(item) else item for item in items))
         candidates.append(_Candidate(ensemble, revisions))
     return candidates
 
