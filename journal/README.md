@@ -290,6 +290,11 @@ No program can decide these cases. Each entry has the argument.
 
 ## Fixed bugs
 
+- [The scrub's direct reads delay acknowledgments on a very slow disk](bugs/scrub-delays-acknowledgments-on-slow-disk.md)
+- [After a restore by 0.8.0, a change of the catalog makes its threshold outrank a later backup's](bugs/restore-keeps-threshold-after-finalization.md)
+- [A copy of the bucket that lacks only a segment is accepted](bugs/interrupted-bucket-copy-is-accepted.md)
+- [A file system that refuses only the direct read makes every file look damaged](bugs/direct-read-refused-after-open.md)
+- [A flipped bit that leaves a setting valid beats its intact copy](bugs/archive-flipped-bit-beats-intact-copy.md)
 - [A member's restart hands its seat to the machine that it replaced](bugs/restart-hands-seat-to-replaced-machine.md)
 - [A new objects directory vacates a member's seat, and predictions stop](bugs/new-objects-directory-vacates-seat.md)
 - [After `chown`, a volume at a new address counts as a copy, and purges stop](bugs/chown-makes-volume-a-copy.md)

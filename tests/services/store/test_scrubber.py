@@ -14,6 +14,7 @@ from expunge.formats import ObjectReference
 from expunge.services.ledger.file_scrubber import FileScrubber
 from expunge.services.store import scrubber
 from expunge.services.store.options import StoreOptions
+from expunge.storage.disk import device_reads
 from expunge.storage.disk.device_reads import read_from_device
 from expunge.storage.disk.durability import replace_file
 from expunge.storage.objects import overlays
@@ -117,3 +118,16 @@ def test_file_is_read_where_only_the_direct_read_is_refused(tmp_path, monkeypatc
     with path.open("r+b") as file:
         FileScrubber().scrub_part(file.fileno(), file.fileno())
     assert path.stat().st_mtime_ns == modification_time
+
+
+@pytest.mark.parametrize(("step_seconds", "expected_kibibytes"), [(0.001, [128, 256, 128]), (0.03, [128] * 4)])
+def test_direct_read_grows_its_steps_only_on_a_fast_device(tmp_path, monkeypatch, step_seconds, expected_kibibytes):
+    def read_step(descriptor, buffers, offset):
+        step_kibibytes.append(len(buffers[0]) // 1024)
+        return preadv(descriptor, buffers, offset)
+
+    (path := tmp_path / "file").write_bytes(expected := random.Random(0).randbytes(512 * 1024))
+    step_kibibytes, preadv = [], os.preadv
+    monkeypatch.setattr(os, "preadv", read_step)
+    monkeypatch.setattr(device_reads, "time", SimpleNamespace(monotonic=lambda: len(step_kibibytes) * step_seconds))
+    assert (read_from_device(path), step_kibibytes) == (expected, expected_kibibytes)

@@ -3,6 +3,7 @@
 import asyncio
 import random
 import resource
+import time
 
 import psutil
 
@@ -17,6 +18,9 @@ from expunge.storage.objects.protocol import get_whole_range
 _MIN_SCRUB_BYTES = 64 * 1024
 # After a read from the disk, this many more copies are read without a pause.
 _UNPAUSED_COPY_COUNT = 200
+# A disk that is slower than `scrub_bytes_per_second` stays idle for most of the time.
+_PAUSE_PER_READ_TIME = 3
+_MAX_SLOW_PAUSE_SECONDS = 3
 _MIN_FREE_MEMORY_SHARE = 1 / 16
 
 
@@ -51,8 +55,11 @@ class Scrubber:
             await self._verify_on_device(reference)
 
     async def _verify_on_device(self, reference: ObjectReference) -> None:
+        start_time = time.monotonic()
         await self._directory.verify_on_device(reference, IoClass.BACKGROUND)
-        await asyncio.sleep(max(reference.size, _MIN_SCRUB_BYTES) / self._options.scrub_bytes_per_second)
+        pause_seconds = max(reference.size, _MIN_SCRUB_BYTES) / self._options.scrub_bytes_per_second
+        slow_pause_seconds = min(_PAUSE_PER_READ_TIME * (time.monotonic() - start_time), _MAX_SLOW_PAUSE_SECONDS)
+        await asyncio.sleep(max(pause_seconds, slow_pause_seconds))
 
     def _can_cache_copies(self) -> bool:
         """Without room for all, a faster pass would only evict other pages, again and again."""

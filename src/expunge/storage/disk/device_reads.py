@@ -37,7 +37,7 @@ def read_direct(descriptor: int, offset: int, size: int) -> memoryview:
         read_size += (count := os.preadv(descriptor, [data[read_size:][:step_bytes]], offset + read_size))
         if not count or read_size % _ALIGNMENT_BYTES:
             break
-        step_bytes *= 2 if time.monotonic() - start_time < _FAST_STEP_SECONDS else 1
+        step_bytes = 2 * step_bytes if time.monotonic() - start_time < _FAST_STEP_SECONDS else _FIRST_STEP_BYTES
     return data[: min(size, read_size)]
 
 
