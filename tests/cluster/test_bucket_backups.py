@@ -21,6 +21,8 @@ from expunge.cluster.backup.bucket_run import create_bucket_backup
 from expunge.cluster.backup.pieces import PIECE_BYTES, Piece, decode_piece, encode_piece
 from expunge.errors import InvalidInputError, UnavailableError
 from expunge.formats import EPOCH_SHIFT
+from expunge.storage.archive.ledger_archive import ARCHIVE_KEY, ArchiveRecord
+from expunge.storage.ledger.client import CHANGE_NUMBER_KEY
 from expunge.storage.ledger.protocol import create_item
 from tests.support.commands import get_json_output
 from tests.support.disks import create_canary
@@ -221,6 +223,25 @@ def test_cluster_that_was_founded_again_deletes_no_backup_until_it_has_recovered
     assert backups.list_ids()[0] == first_id
     gateway.items[-1] = create_item("mark", 1 << EPOCH_SHIFT, gateway.items[-1].value)
     assert backups.create_backup(22).deleted_ids == [first_id]
+
+
+@pytest.mark.parametrize(
+    ("archive_marker", "change_number", "is_partial"),
+    [("first", 5, False), ("first", 6, False), ("first", 4, True), ("second", 6, True)],
+)
+def test_rollback_that_loses_only_the_marker_keeps_backups_complete(backups, archive_marker, change_number, is_partial):
+    def create_history_items(marker, number):
+        record = msgspec.msgpack.encode(ArchiveRecord("/archive", marker=marker))
+        return [create_item(ARCHIVE_KEY, 1, record), create_item(CHANGE_NUMBER_KEY, number, b"")]
+
+    backups.gateway.marker_items += create_history_items("first", 5)
+    first_id = backups.create_backup(0).id
+    backups.gateway.marker_items = create_history_items(archive_marker, change_number)
+    if is_partial:
+        with pytest.raises(UnavailableError, match=f"omits those of the backup {first_id}"):
+            backups.create_backup(20)
+    else:
+        assert backups.create_backup(20).deleted_ids == [first_id]
 
 
 @pytest.mark.parametrize(

@@ -60,6 +60,9 @@ class BucketSummary(msgspec.Struct, frozen=True):
     # `LedgerCopy.marker_key` and the ledger's epoch. Empty and 0 in a backup of release 0.8.0.
     marker_key: str = ""
     epoch: int = 0
+    # `ArchiveRecord.marker`, and the ledger's change number.
+    archive_marker: str = ""
+    change_number: int = 0
 
 
 class BackupName(NamedTuple):

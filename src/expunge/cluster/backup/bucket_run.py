@@ -18,11 +18,11 @@ from expunge.cluster.backup.bucket import (
 )
 from expunge.cluster.backup.directory import SUMMARY_FILE_NAME, Backup, BackupSummary
 from expunge.cluster.backup.download import describe_omission, download_archives, finish_backup
-from expunge.cluster.backup.restore_archives import read_cluster_id
+from expunge.cluster.backup.restore_archives import read_archive_record
 from expunge.errors import ExpungeError, InvalidInputError, UnavailableError
 from expunge.format_versions import BUCKET_BACKUP_FORMAT
 from expunge.formats import EPOCH_SHIFT
-from expunge.storage.ledger.client import WATERMARK_KEY
+from expunge.storage.ledger.client import CHANGE_NUMBER_KEY, WATERMARK_KEY
 
 # A backup that is dated later than this would stay the newest, and would be deleted too late.
 MAX_CLOCK_DIFFERENCE = timedelta(hours=1)
@@ -68,27 +68,16 @@ def create_bucket_backup(
         problems = client.get_status().problems
         # These are the checks of a restore, on what the bucket returns.
         backup = Backup(destination, summary)
-        cluster_id, watermark = read_cluster_id(backup), backup.find_ledger_item(WATERMARK_KEY)
-        epoch = watermark.rank >> EPOCH_SHIFT if watermark else 0
-        omission = describe_omission(problems) or _describe_lost_history(bucket, listing, backup, epoch)
+        stored = _create_bucket_summary(backup, destination)
+        omission = describe_omission(problems) or _describe_lost_history(bucket, listing, backup, stored)
         if previous:
-            _check_same_cluster(bucket, previous, summary, cluster_id)
+            _check_same_cluster(bucket, previous, summary, stored.cluster_id)
     except BaseException:
         with suppress(ExpungeError):  # What remains is deleted with its chain.
             listing = bucket.list_backups()
             bucket.delete_backups(listing, listing.keys() & {name})
         raise
-    stored_bytes = sum(destination.stored_sizes.values())
-    stored = BucketSummary(
-        BUCKET_BACKUP_FORMAT.version,
-        cluster_id,
-        summary,
-        destination.piece_counts,
-        stored_bytes,
-        is_partial=omission is not None,
-        marker_key=backup.ledger.marker_key,
-        epoch=epoch,
-    )
+    stored = msgspec.structs.replace(stored, is_partial=omission is not None)
     bucket.write_object(name.get_key(SUMMARY_FILE_NAME), msgspec.json.encode(stored))
     # obstore takes an error document with status 200 for a success, and another run may have deleted the full backup.
     if name not in list_complete_names(bucket.list_backups()):
@@ -106,21 +95,43 @@ def create_bucket_backup(
         summary.record_count,
         summary.model_count,
         summary.size_bytes,
-        stored_bytes,
+        stored.stored_bytes,
         deleted_ids,
         warnings + destination.damage_messages,
     )
 
 
-def _describe_lost_history(bucket: BackupBucket, listing: Listing, backup: Backup, epoch: int) -> str | None:
+def _create_bucket_summary(backup: Backup, destination: BucketDestination) -> BucketSummary:
+    record = read_archive_record(backup)
+    watermark, change = backup.find_ledger_item(WATERMARK_KEY), backup.find_ledger_item(CHANGE_NUMBER_KEY)
+    return BucketSummary(
+        BUCKET_BACKUP_FORMAT.version,
+        record.cluster_id if record else None,
+        backup.summary,
+        destination.piece_counts,
+        sum(destination.stored_sizes.values()),
+        marker_key=backup.ledger.marker_key,
+        epoch=watermark.rank >> EPOCH_SHIFT if watermark else 0,
+        archive_marker=record.marker if record else "",
+        change_number=change.rank if change else 0,
+    )
+
+
+def _describe_lost_history(
+    bucket: BackupBucket, listing: Listing, backup: Backup, current: BucketSummary
+) -> str | None:
     """Empty disks that find no ledger archive found a new cluster, which reports no loss.
 
-    Its ledger lacks the marker of the previous backup. In a later `epoch`, a recovery has reported that.
+    Its ledger lacks the marker of the previous backup. In a later epoch, a recovery has reported that. A rollback
+    that loses only that marker causes no recovery, and keeps the archive's marker and the change number.
     """
     if (whole := bucket.find_whole_backup(list_complete_names(listing))) is None:
         return None
     name, previous = whole
-    if not previous.marker_key or epoch > previous.epoch or backup.find_ledger_item(previous.marker_key):
+    if not previous.marker_key or current.epoch > previous.epoch or backup.find_ledger_item(previous.marker_key):
+        return None
+    is_same_archive = bool(current.archive_marker) and current.archive_marker == previous.archive_marker
+    if is_same_archive and current.change_number >= previous.change_number:
         return None
     return (
         f"those of the backup {name.id}, which the cluster's ledger does not know. Restore that backup, or give the"

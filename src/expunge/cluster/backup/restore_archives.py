@@ -45,10 +45,14 @@ MODE_ADVICE = (
 )
 
 
+def read_archive_record(backup: Backup) -> ArchiveRecord | None:
+    item = backup.find_ledger_item(ARCHIVE_KEY)
+    return msgpack.decode(item.value, type=ArchiveRecord) if item else None
+
+
 def read_cluster_id(backup: Backup) -> str | None:
     """Return None for a backup of a release before 0.8.0."""
-    item = backup.find_ledger_item(ARCHIVE_KEY)
-    return msgpack.decode(item.value, type=ArchiveRecord).cluster_id if item else None
+    return record.cluster_id if (record := read_archive_record(backup)) else None
 
 
 class RestoreArchives:
