@@ -290,6 +290,8 @@ No program can decide these cases. Each entry has the argument.
 
 ## Fixed bugs
 
+- [After a rollback that lost nothing, every bucket backup is partial](bugs/rollback-makes-every-backup-partial.md)
+- [A refused restore on a minority has already stored its quorum](bugs/refused-restore-replaces-quorum.md)
 - [The scrub's direct reads delay acknowledgments on a very slow disk](bugs/scrub-delays-acknowledgments-on-slow-disk.md)
 - [After a restore by 0.8.0, a change of the catalog makes its threshold outrank a later backup's](bugs/restore-keeps-threshold-after-finalization.md)
 - [A copy of the bucket that lacks only a segment is accepted](bugs/interrupted-bucket-copy-is-accepted.md)

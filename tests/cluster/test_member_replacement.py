@@ -1,5 +1,7 @@
 """When a restore replaces members of the quorum, and with which nodes."""
 
+from unittest.mock import AsyncMock
+
 import pytest
 
 from expunge.cluster.backup import member_replacement
@@ -30,7 +32,7 @@ def replace_members(monkeypatch):
 
         monkeypatch.setattr(member_replacement, "call_available_nodes", call_nodes)
         cluster = ClusterConfig(nodes=select_nodes(listed_names), metadata="etcd", **settings)
-        result = await member_replacement.replace_lost_members(None, cluster, quorum, accepts_loss)
+        result = await member_replacement.replace_lost_members(None, cluster, quorum, accepts_loss, AsyncMock())
         assert set(records.values()) == {result}
         return result.generation, "".join(node.name for node in result.list_nodes())
 

@@ -47,9 +47,13 @@ class LedgerCopies:
     async def read_nodes(self, ledger: Ledger, *, reads_all_nodes: bool) -> LedgerContents:
         contents = LedgerContents()
         async for items in ledger.iterate_items("", reads_all_nodes=reads_all_nodes):
-            self.add_items(contents, items)
-            self.node_keys.update(item.key for item in items if item.key in self._plain_items)
+            self.add_node_items(contents, items)
         return contents
+
+    def add_node_items(self, contents: LedgerContents, items: list[LedgerItem]) -> None:
+        """Call `add_items` for `items` that the quorum's members hold."""
+        self.add_items(contents, items)
+        self.node_keys.update(item.key for item in items if item.key in self._plain_items)
 
     async def read_archive(self, archive: LedgerArchive, *, is_own: bool = True) -> ArchiveContents:
         """Without `is_own`, the archive is that of a copy's original, whose disks do not matter."""

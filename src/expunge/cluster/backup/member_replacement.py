@@ -5,7 +5,7 @@ record is sent to the supervisors without a commit, as the one that founds a clu
 """
 
 import logging
-from collections.abc import Collection
+from collections.abc import Awaitable, Callable, Collection
 
 from expunge.cluster.etcd.start_counters import GetMemberState
 from expunge.cluster.quorum_synchronizer import select_newest_quorum
@@ -35,8 +35,12 @@ async def replace_lost_members(
     cluster: ClusterConfig,
     quorum: Quorum,
     accepts_lost_ledger: bool,
+    check_replacement: Callable[[Quorum], Awaitable[None]],
 ) -> Quorum:
-    """Return the record under which to restore. It is `quorum` if the nodes can start with that."""
+    """Return the record under which to restore. It is `quorum` if the nodes can start with that.
+
+    `check_replacement` may refuse a new record. Once sent, that also stops the members which were only cut off.
+    """
     if set(quorum.list_nodes()) <= set(cluster.nodes):
         return quorum
     # Any configured node may have the only disk with a later record.
@@ -62,6 +66,7 @@ async def replace_lost_members(
             " pass --allow-lost-ledger if the machines are lost"
         )
     quorum = plan_replacement(quorum, cluster, survivors)
+    await check_replacement(quorum)
     logger.warning("without %s, the quorum's members are %s", lost_names, [node.name for node in quorum.members])
     await call_available_nodes(pool, list(running_nodes), "supervisor", ExchangeQuorum(quorum))
     return quorum

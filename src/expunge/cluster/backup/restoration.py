@@ -23,7 +23,7 @@ from expunge.cluster.backup.original_stop import OriginalProbe
 from expunge.cluster.backup.record_merge import RecordMerge, ReportProgress
 from expunge.cluster.backup.restore_archives import RestoreArchives
 from expunge.cluster.backup.surviving_disks import SurvivingDisks
-from expunge.cluster.backup.surviving_ledgers import find_ledger_nodes, read_disk_ledgers
+from expunge.cluster.backup.surviving_ledgers import find_ledger_nodes, read_disk_ledgers, read_merged_disk_ledger
 from expunge.config import NodeConfig, ProcessSettings, Quorum, TrainingSpecification
 from expunge.control.nodes.membership import load_members
 from expunge.control.nodes.placement import place_restored_nodes
@@ -73,6 +73,8 @@ logger = logging.getLogger(__name__)
 
 # A leader that any standby does not hear from commits four times a second.
 LEADER_TIMEOUT_SECONDS = 0.6
+# A store starts after its supervisor, which may have answered a moment ago.
+DESCRIBE_ATTEMPT_COUNT = 3
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -142,6 +144,22 @@ class Restoration:
         self._ledger_nodes: list[NodeConfig] = []
         needs_confirmation = mode == "replace" and not options.is_original_stopped
         self._original_probe = OriginalProbe(pool, read_location(settings)) if needs_confirmation else None
+
+    async def check_identity(self) -> None:
+        """Make the checks of `read_sources` on ids, claims and the original, before the members run ledger nodes."""
+        for _ in range(DESCRIBE_ATTEMPT_COUNT):
+            disks = await describe_disks(self._pool, self._cluster.nodes)
+            if len(disks) == len(self._cluster.nodes):
+                break
+        self._check_disk_count(len(disks))
+        members = [node for node in disks if node in self._quorum_nodes]
+        nodes = await read_merged_disk_ledger(self._pool, members, self._copies, are_members=True)
+        disk_ledgers = await read_disk_ledgers(self._pool, list(disks.keys() - members), self._copies)
+        archives = RestoreArchives(self._settings, self._mode, nodes, self._read_backup(), disk_ledgers)
+        archives.check_cluster_ids(has_objects=any(disk.groups for disk in disks.values()))
+        await archives.read_archives(self._copies)
+        if self._original_probe:
+            await archives.list_running_originals(self._original_probe)
 
     async def read_sources(self, stored_specification: TrainingSpecification | None = None) -> None:
         """Read the ledgers and list the disks. Raise InvalidInputError for any fault that shows without the metadata.
@@ -418,12 +436,13 @@ class Restoration:
         is_known = backup.ledger.marker_key in self._copies.node_keys
         return BackupContents(ledger, backup.catalog, backup.shards, backup.summary.started_at.timestamp(), is_known)
 
+    def _check_disk_count(self, disk_count: int) -> None:
+        if disk_count < compute_quorum_size(len(self._cluster.nodes)):
+            raise InvalidInputError(f"only {disk_count} stores accept writes: start `expunge node --restore` on each")
+
     async def _scan_disks(self) -> SurvivingDisks:
         descriptions = await describe_disks(self._pool, self._cluster.nodes)
-        if len(descriptions) < compute_quorum_size(len(self._cluster.nodes)):
-            raise InvalidInputError(
-                f"only {len(descriptions)} stores accept writes: start `expunge node --restore` on each"
-            )
+        self._check_disk_count(len(descriptions))
         disks = SurvivingDisks(self._pool, descriptions, open_bucket(self._settings))
         if self._options.discards_unread_data:
             disks.omit_unread_objects(None)

@@ -22,7 +22,7 @@ from expunge.cluster.ports import is_listening
 from expunge.cluster.quorum_synchronizer import fetch_current_quorum
 from expunge.cluster.supervisor import Supervisor
 from expunge.cluster.validation import check_machine
-from expunge.config import ProcessSettings, Service
+from expunge.config import ProcessSettings, Quorum, Service
 from expunge.control.quorum.changes import compute_majority_size
 from expunge.data.tombstones.keys import compute_key_fingerprint
 from expunge.errors import ConflictError, InvalidInputError, UnavailableError
@@ -162,9 +162,19 @@ async def _restore_with_running_processes(
     await _check_cluster_is_stopped(settings)
     async with contextlib.AsyncExitStack() as stack:
         pool = await stack.enter_async_context(_open_pool(settings))
-        quorum = await replace_lost_members(pool, deployment.config.cluster, quorum, options.accepts_lost_ledger)
-        settings = deployment.list_processes(quorum)[0]
-        restoration = Restoration(settings, identity, pool, backup, options, deployment.restore_mode)
+
+        def create_restoration(record: Quorum) -> Restoration:
+            record_settings = deployment.list_processes(record)[0]
+            return Restoration(record_settings, identity, pool, backup, options, deployment.restore_mode)
+
+        quorum = await replace_lost_members(
+            pool,
+            deployment.config.cluster,
+            quorum,
+            options.accepts_lost_ledger,
+            lambda record: create_restoration(record).check_identity(),
+        )
+        settings, restoration = deployment.list_processes(quorum)[0], create_restoration(quorum)
         try:
             store = await stack.enter_async_context(connect_to_metadata(settings))
         except UnavailableError as error:

@@ -13,7 +13,7 @@ from expunge.recovery.evidence import LedgerContents
 from expunge.recovery.ledger_copies import LedgerCopies
 from expunge.recovery.nodes import NODE_TIMEOUT_SECONDS, call_available_nodes
 from expunge.storage.ledger.client import WATERMARK_KEY
-from expunge.storage.ledger.protocol import ReadDiskLedger, ReadItems
+from expunge.storage.ledger.protocol import LedgerItem, ReadDiskLedger, ReadItems
 from expunge.transport.rpc import RpcPool
 
 
@@ -28,14 +28,23 @@ async def find_ledger_nodes(pool: RpcPool, members: Sequence[NodeConfig]) -> lis
 
 async def read_disk_ledgers(pool: RpcPool, nodes: Sequence[NodeConfig], copies: LedgerCopies) -> list[LedgerContents]:
     """Return the ledger on the disk of each of `nodes`. Raise UnavailableError if a store fails."""
-    ledgers = []
+    return [await read_merged_disk_ledger(pool, [node], copies) for node in nodes]
+
+
+async def read_merged_disk_ledger(
+    pool: RpcPool, nodes: Sequence[NodeConfig], copies: LedgerCopies, *, are_members: bool = False
+) -> LedgerContents:
+    """Return the ledger that `nodes` would serve as one quorum. With `are_members`, extend `copies.node_keys`."""
+    items: dict[str, LedgerItem] = {}
     for node in nodes:
-        ledger, after_key = LedgerContents(), ""
+        after_key = ""
         while True:
             page = await pool.call(node.host, node.get_port("store"), ReadDiskLedger(after_key), NODE_TIMEOUT_SECONDS)
-            copies.add_items(ledger, page.items)
+            for item in page.items:
+                items[item.key] = max(item, items.get(item.key, item), key=LedgerItem.get_precedence)
             if not page.is_truncated:
                 break
             after_key = page.items[-1].key
-        ledgers.append(ledger)
-    return ledgers
+    ledger = LedgerContents()
+    (copies.add_node_items if are_members else copies.add_items)(ledger, [items[key] for key in sorted(items)])
+    return ledger
