@@ -290,6 +290,7 @@ No program can decide these cases. Each entry has the argument.
 
 ## Fixed bugs
 
+- [A replaced cluster serves a purged user when its stopped members start again](bugs/returning-member-revives-replaced-original.md)
 - [After a rollback that lost nothing, every bucket backup is partial](bugs/rollback-makes-every-backup-partial.md)
 - [A refused restore on a minority has already stored its quorum](bugs/refused-restore-replaces-quorum.md)
 - [The scrub's direct reads delay acknowledgments on a very slow disk](bugs/scrub-delays-acknowledgments-on-slow-disk.md)

@@ -17,7 +17,7 @@ The restore wrote a claim and waited. Only a controller that reaches the archive
 ## Fix
 
 The restore calls the members of the claim that it replaces. A member has stopped if its ports refuse connections, or if its controller refuses to serve and its grantor grants no lease.
-Under `up`, a directory of this machine without a lock has stopped too. Without such a majority, the restore refuses until the operator passes `--original-stopped`. It then still waits out the leases.
+Under `up`, a directory of this machine without a lock has stopped too. Unless [every member](returning-member-revives-replaced-original.md) has, the restore refuses until the operator passes `--original-stopped`. It then still waits out the leases.
 
 While the original runs, the restore first writes a provisional claim, which stops the original and lets nobody lead. Otherwise a repeated restore would find its own claim as the highest, and call nobody.
 

@@ -44,16 +44,25 @@ def omit_confirmation_wait(monkeypatch):
     monkeypatch.setattr(original_stop, "CONFIRMATION_TIMEOUT_SECONDS", 0)
 
 
-async def test_unreachable_majority_is_refused_without_a_write(create_settings, tmp_path):
+@pytest.mark.parametrize("unreachable_hosts", ["ab", "a", "c"])
+@pytest.mark.parametrize("other_state", [OriginalState.STOPPED, OriginalState.RUNNING])
+async def test_unreachable_member_is_refused_without_a_write(create_settings, tmp_path, unreachable_hosts, other_state):
     original, replacement = await start_with_erasure(create_settings("abc")), Disks(create_settings("xyz"))
     expected_files = read_files(tmp_path / "archive", "*/*/*/*")
-    with pytest.raises(InvalidInputError, match=r"cannot be reached.*--original-stopped"):
-        await replacement.restore_backup(
-            original, "replace", FixedProbe(a=OriginalState.UNREACHABLE, b=OriginalState.UNREACHABLE)
-        )
+    states = dict.fromkeys("abc", other_state) | dict.fromkeys(unreachable_hosts, OriginalState.UNREACHABLE)
+    addresses = ", ".join(f"{host}:8700" for host in unreachable_hosts)
+    with pytest.raises(InvalidInputError, match=f"at {addresses} cannot be reached.*--original-stopped"):
+        await replacement.restore_backup(original, "replace", FixedProbe(**states))
     assert read_files(tmp_path / "archive", "*/*/*/*") == expected_files
-    probe = FixedProbe(a=OriginalState.UNREACHABLE)
-    assert await replacement.restore_backup(original, "replace", probe) == {"original"}
+    assert await replacement.restore_backup(original, "replace", FixedProbe()) == {"original"}
+
+
+@pytest.mark.parametrize("running_host", "abc")
+async def test_running_minority_must_confirm_its_stop(create_settings, running_host):
+    """Its controller would lead without reading the claims as soon as a second member starts."""
+    original, replacement = await start_with_erasure(create_settings("abc")), Disks(create_settings("xyz"))
+    with pytest.raises(ConflictError, match=f"at {running_host}:8700 has not confirmed"):
+        await replacement.restore_backup(original, "replace", FixedProbe(**{running_host: OriginalState.RUNNING}))
 
 
 @pytest.mark.parametrize("is_old", [False, True])

@@ -2,6 +2,9 @@
 
 A claim stops it only through a controller that runs and reaches the archive. Otherwise its grantors go on, and its
 predictors would serve the users whom the replacement erases.
+
+Every member must have stopped, not only a majority. A controller that has seen a leader run skips the start-up checks,
+so it would lead without reading the claims as soon as the stopped members start again.
 """
 
 import asyncio
@@ -14,7 +17,6 @@ from secrets import token_hex
 
 from expunge.cluster.deployment import read_stored_cluster
 from expunge.config import MIN_QUORUM_SIZE, NodeConfig, Service
-from expunge.control.quorum.changes import compute_majority_size
 from expunge.control.quorum.grantor import RenewLease
 from expunge.errors import ConflictError, ExpungeError, InvalidInputError, RolledBackError
 from expunge.identity.claims import Location
@@ -29,17 +31,17 @@ POLL_SECONDS = 0.25
 # The refusal of a grantor that has started beside controllers which do not lead. It has no error code of its own.
 _UNINITIALIZED_MESSAGE = "has not reached a leader since its start"
 STOP_ADVICE = (
-    "it could go on serving the users whom this cluster erases. Stop it, and run this command again. If its machines"
-    " are off or destroyed, pass --original-stopped"
+    "it could go on serving the users whom this cluster erases. Stop all of its members, and run this command again."
+    " If those that do not answer are off or destroyed, pass --original-stopped"
 )
 
 
 class OriginalState(enum.IntEnum):
     # No connection is accepted or refused.
     UNREACHABLE = enum.auto()
-    # It may grant leases.
+    # It may grant leases, or lead once it has a majority.
     RUNNING = enum.auto()
-    # It does not run, or refuses to serve. It reads the claims before it serves again.
+    # It does not run, or refuses to serve. It reads the claims before it serves again, unless another member leads.
     STOPPED = enum.auto()
 
 
@@ -52,30 +54,31 @@ class OriginalProbe:
 
     async def list_running(self, locations: Sequence[Location]) -> list[Location]:
         """Raises InvalidInputError if one of `locations` could not confirm a stop."""
-        states = dict(zip(locations, await asyncio.gather(*map(self._fetch_state, locations)), strict=True))
-        for location, state in states.items():
-            if state is OriginalState.UNREACHABLE:
-                members = location.describe_members()
-                raise InvalidInputError(f"the original at {members} cannot be reached, so {STOP_ADVICE}")
-        return [location for location, state in states.items() if state is OriginalState.RUNNING]
+        results = dict(
+            zip(locations, await asyncio.gather(*map(self._fetch_unstopped_members, locations)), strict=True)
+        )
+        for states in results.values():
+            if addresses := [address for address, state in states.items() if state is OriginalState.UNREACHABLE]:
+                raise InvalidInputError(f"the original at {', '.join(addresses)} cannot be reached, so {STOP_ADVICE}")
+        return [location for location, states in results.items() if states]
 
     async def wait_until_stopped(self, locations: Sequence[Location]) -> None:
         """Raises ConflictError after CONFIRMATION_TIMEOUT_SECONDS."""
         loop = asyncio.get_running_loop()
         deadline = loop.time() + CONFIRMATION_TIMEOUT_SECONDS
         for location in locations:
-            while await self._fetch_state(location) is not OriginalState.STOPPED:
+            while states := await self._fetch_unstopped_members(location):
                 if loop.time() > deadline:
                     raise ConflictError(
-                        f"the original at {location.describe_members()} has not confirmed its stop, which it does only"
+                        f"the original at {', '.join(states)} has not confirmed its stop, which it does only"
                         f" once a controller has read the ledger archive. Until then {STOP_ADVICE}"
                     )
                 await asyncio.sleep(POLL_SECONDS)
 
-    async def _fetch_state(self, location: Location) -> OriginalState:
-        """Return the best state that a majority of the members has. A lease needs a majority too."""
+    async def _fetch_unstopped_members(self, location: Location) -> dict[str, OriginalState]:
+        """Return the state of each member that is not STOPPED, by address."""
         if location.members == self._own_location.members:
-            return OriginalState.STOPPED
+            return {}
         host_name, _, path = location.members[0].partition(":")
         members: Sequence[NodeConfig]
         if not path.startswith("/"):
@@ -83,13 +86,17 @@ class OriginalProbe:
             members = [NodeConfig(host, host, int(base_port)) for host, _, base_port in addresses]
         else:
             if host_name != socket.gethostname():  # `expunge up` listens only on loopback.
-                return OriginalState.UNREACHABLE
+                return {location.members[0]: OriginalState.UNREACHABLE}
             try:
                 members = _list_local_members(Path(path))
             except (OSError, ExpungeError):
-                return OriginalState.UNREACHABLE
-        states = sorted(await asyncio.gather(*map(self._fetch_member_state, members)), reverse=True)
-        return states[compute_majority_size(len(states)) - 1] if states else OriginalState.STOPPED
+                return {location.members[0]: OriginalState.UNREACHABLE}
+        states = await asyncio.gather(*map(self._fetch_member_state, members))
+        return {
+            f"{node.host}:{node.base_port}": state
+            for node, state in zip(members, states, strict=True)
+            if state is not OriginalState.STOPPED
+        }
 
     async def _fetch_member_state(self, node: NodeConfig) -> OriginalState:
         grantor, controller = await asyncio.gather(_probe_port(node, "grantor"), _probe_port(node, "controller"))
