@@ -240,6 +240,7 @@ before the split into subpackages.
 
 ## Open bugs
 
+- [An outage that ends during a reset costs a healthy unpromoted shard its checkpoints](bugs/jobs-outage-ends-during-reset.md)
 - [One input can restart a plug-in on every predictor](bugs/serving-fatal-input-restarts-plug-in.md)
 - [A founding plug-in that fails its background checks is still served](bugs/models-nonconforming-founder-is-served.md)
 - [A write through `.data` in a prediction changes later scores](bugs/models-data-write-in-prediction.md)
@@ -290,6 +291,7 @@ No program can decide these cases. Each entry has the argument.
 
 ## Fixed bugs
 
+- [One lost trainer in an outage of the bucket resets a healthy promoted shard](bugs/jobs-outage-resets-promoted-shard.md)
 - [A replaced cluster serves a purged user when its stopped members start again](bugs/returning-member-revives-replaced-original.md)
 - [After a rollback that lost nothing, every bucket backup is partial](bugs/rollback-makes-every-backup-partial.md)
 - [A refused restore on a minority has already stored its quorum](bugs/refused-restore-replaces-quorum.md)

@@ -149,8 +149,9 @@ class World:
             self.quorum = self.planner.plan_change(old, nodes, storage_nodes, running_nodes, now, removed_names)
             if (change := self.quorum.change) and change.action == "remove":
                 is_destroyed = all(item.node != change.node for item in self.machines.values())
+                is_superseded = change.node.name in (*removed_names, *(node.name for node in nodes))
                 assert old.vacancy is None
-                assert is_destroyed or now - self.contact_times[change.node] >= TIMEOUT_SECONDS
+                assert (is_destroyed and is_superseded) or now - self.contact_times[change.node] >= TIMEOUT_SECONDS
         elif (reverted := self.planner.plan_reversal(old, now)) != old:
             self.quorum = reverted
             self.counters["reversal"] += 1

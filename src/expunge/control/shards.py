@@ -534,6 +534,7 @@ class ShardTransitions:
             if now >= backoff.first_transient_time + RESET_DELAY_SECONDS:
                 self.request_reset(shard)
             return
+        backoff.first_persistent_time = math.inf if is_transient else min(backoff.first_persistent_time, now)
         backoff.failure_count += 1
         backoff.first_failure_time = min(backoff.first_failure_time, now)
         shard.record.has_failed_training |= (
@@ -544,8 +545,8 @@ class ShardTransitions:
             backoff.retry_sequence = attempt.job.snapshot.erasure_sequence + 1
             # A slot with the ensemble's device takes minutes to replace, and its return repairs the shard.
             has_slot = self._trainers.count_suitable_slots("train", attempt.job.ensemble) > 0
-            is_overdue = now >= backoff.first_failure_time + (RESET_DELAY_SECONDS if has_slot else MAX_DELAY_SECONDS)
-            if not shard.is_promoted or (is_overdue and not is_transient and not shard.is_voting):
+            reset_time = backoff.first_persistent_time + (RESET_DELAY_SECONDS if has_slot else MAX_DELAY_SECONDS)
+            if not shard.is_promoted or (now >= reset_time and not shard.is_voting):
                 self.request_reset(shard)
 
     def fail_hung_jobs(self, config: Config, now: float) -> None:

@@ -97,6 +97,29 @@ def test_long_outage_of_the_stores_resets_no_shard():
     assert all(shard.is_voting and not shard.record.reset_sequence for shard in driver.machine.shards)
 
 
+def test_one_other_failure_in_a_long_outage_resets_no_promoted_shard():
+    driver = ControlDriver()
+    erasure_id = driver.erase(0)
+    for seconds, is_transient in ((2 * RESET_DELAY_SECONDS, True), (5, False)) * 2:
+        run_jobs(driver, seconds, fail_training(0, is_transient))
+    run_jobs(driver, 10, lambda job: True)
+    assert driver.get_state(erasure_id) == "purged"
+    assert all(shard.is_voting and not shard.record.reset_sequence for shard in driver.machine.shards)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/jobs-outage-ends-during-reset.md")
+def test_outage_that_ends_during_a_reset_leaves_the_unpromoted_shard_its_checkpoints():
+    def create_report(job):
+        return None if job.snapshot.is_reset else protocol.FailJob(job.attempt_id, "unavailable", True)
+
+    driver = create_driver()
+    erase_user(driver, 5, 2)
+    run_jobs(driver, 3, lambda job: job.snapshot.shard_index != UNPROMOTED_INDEX or None)
+    run_jobs(driver, RESET_DELAY_SECONDS + 10, create_report)
+    run_jobs(driver, 10, lambda job: True)
+    assert not any(shard.record.reset_sequence for shard in driver.machine.shards)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/jobs-unreadable-unpromoted-shard.md")
 def test_unpromoted_shard_with_an_unreadable_segment_is_purged():
     def create_report(job):
