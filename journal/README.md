@@ -240,6 +240,7 @@ before the split into subpackages.
 
 ## Open bugs
 
+- [Repeated pauses during an outage of the archive shorten leases](bugs/serving-pauses-in-outage.md)
 - [An outage that ends during a reset costs a healthy unpromoted shard its checkpoints](bugs/jobs-outage-ends-during-reset.md)
 - [One input can restart a plug-in on every predictor](bugs/serving-fatal-input-restarts-plug-in.md)
 - [A founding plug-in that fails its background checks is still served](bugs/models-nonconforming-founder-is-served.md)

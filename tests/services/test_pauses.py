@@ -39,7 +39,12 @@ def test_check_that_spans_a_pause_counts_as_of_its_start(stalled_seconds):
         assert process.pauses.get_unchecked_seconds() == pytest.approx(0.25 + stalled_seconds)
 
 
-@pytest.mark.parametrize(("running_seconds", "stalled_seconds"), [(0, 1), (0.25, 2.5), (3, 4), (3, 15)])
+KNOWN_BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/serving-pauses-in-outage.md")
+
+
+@pytest.mark.parametrize(
+    ("running_seconds", "stalled_seconds"), [(0, 1), (0.25, 2.5), pytest.param(2, 4, marks=KNOWN_BUG), (3, 4), (3, 15)]
+)
 def test_repeated_pauses_without_any_check_shorten_no_lease(running_seconds, stalled_seconds):
     process = StallingProcess()
     process.pauses.allowed_seconds = ALLOWED_UNCHECKED_SECONDS
