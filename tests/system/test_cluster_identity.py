@@ -8,12 +8,14 @@ import pytest
 from msgspec.structs import replace
 
 from expunge import Client
+from expunge.client.async_client import DEFAULT_TIMEOUT_SECONDS
 from expunge.cluster.credentials import generate_secrets, write_secrets
 from expunge.cluster.deployment import resolve_local_deployment
 from expunge.cluster.ports import reserve_ports
 from expunge.cluster.temporary import EXPUNGE_COMMAND, TEMPORARY_ARCHIVE_NAME, TemporaryCluster
 from expunge.config import S3Config
 from expunge.errors import ExpungeError, InvariantError, UnavailableError
+from expunge.identity.claims import ALLOWED_UNCHECKED_SECONDS
 from expunge.protocol import GetLedgerHead
 from expunge.services.leader_client import LeaderClient
 from expunge.services.process_group import ProcessGroup
@@ -344,9 +346,11 @@ def test_snapshot_at_another_path_waits_for_its_default_archive(start_cluster, t
         archive_directory = tmp_path / "unmounted" / TEMPORARY_ARCHIVE_NAME
         replace_directory(snapshot.data_directory / TEMPORARY_ARCHIVE_NAME, archive_directory)
         snapshot.start("--moved")
-        # The move waits for longer than a request does.
-        wait_until(lambda: "recovery_unaccepted" in list_problem_codes(snapshot))
-        assert count_suppressed_records(snapshot, "u1") == 1
+        # The client's default timeout, plus the allowance for pauses that a move waits for.
+        description, timeout_seconds = snapshot.read_description(), DEFAULT_TIMEOUT_SECONDS + ALLOWED_UNCHECKED_SECONDS
+        with Client(description.gateway_urls, description.token, timeout_seconds=timeout_seconds) as client:
+            assert client.ingest([create_canary("u1")]).suppressed == 1
+        assert "recovery_unaccepted" in list_problem_codes(snapshot)
 
 
 def test_cluster_with_empty_disks_takes_the_shard_layout_from_the_archive(start_cluster, tmp_path):

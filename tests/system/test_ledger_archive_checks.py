@@ -5,7 +5,7 @@ import shutil
 import pytest
 
 from expunge.cluster.credentials import generate_secrets, write_secrets
-from expunge.errors import ExpungeError
+from expunge.errors import ExpungeError, UnavailableError
 from tests.support.commands import get_json_output
 from tests.support.disks import create_canary, find_canary, read_files, replace_directory
 from tests.support.machines import NODE_NAMES, MachineCluster
@@ -77,8 +77,7 @@ def test_members_with_separate_directories_are_reported_and_a_rollback_brings_no
         ingest_records(cluster)
         for name in NODE_NAMES:
             cluster.stop_node(name)
-            config_path = tmp_path / name / "etc" / "expunge.toml"
-            config_path.write_text(config_path.read_text().replace(str(tmp_path / "archive"), "/proc/self/cwd/mount"))
+        configure_separate_archives(cluster)
         launch_in_own_directories(cluster)
         with cluster.create_client() as client:
             wait_until(lambda: "archive_not_shared" in [problem.code for problem in client.get_status().problems], 30)
@@ -102,12 +101,39 @@ def test_members_with_separate_directories_are_reported_and_a_rollback_brings_no
         with cluster.create_client() as client:
             assert client.predict(["word1"]).version > version
             assert client.ingest([create_canary("u1")]).suppressed == 1
-            for name in set(NODE_NAMES) - {leader_name}:
-                shutil.rmtree(tmp_path / name / "mount", ignore_errors=True)
-                (tmp_path / name / "mount").symlink_to(tmp_path / leader_name / "mount")
+            share_archive(cluster, leader_name)
             client.accept_recovery()
             wait_until(lambda: client.get_status().health == "healthy")
         check_erased_users(cluster, ["u1"], version)
+
+
+def test_cluster_founded_on_separate_directories_accepts_records_only_once_they_are_shared(tmp_path):
+    records = [create_canary("u1")]
+    with MachineCluster(tmp_path) as cluster:
+        configure_separate_archives(cluster)
+        launch_in_own_directories(cluster)
+        with cluster.create_client() as client:
+            wait_until(lambda: "archive_not_shared" in [problem.code for problem in client.get_status().problems], 30)
+            assert client.get_status().health == "degraded"
+            with pytest.raises(UnavailableError, match="a second member sees its ledger archive"):
+                client.ingest(records)
+            assert client.get_status().record_count == 0
+            share_archive(cluster, client.get_status().leader_node)
+            client.ingest(records)
+            assert client.wait_until_settled(WAIT_SECONDS).record_count == 1
+
+
+def configure_separate_archives(cluster):
+    archive_path = str(cluster.directory / "archive")
+    for name in NODE_NAMES:
+        config_path = cluster.directory / name / "etc" / "expunge.toml"
+        config_path.write_text(config_path.read_text().replace(archive_path, "/proc/self/cwd/mount"))
+
+
+def share_archive(cluster, leader_name):
+    for name in set(NODE_NAMES) - {leader_name}:
+        shutil.rmtree(cluster.directory / name / "mount", ignore_errors=True)
+        (cluster.directory / name / "mount").symlink_to(cluster.directory / leader_name / "mount")
 
 
 def launch_in_own_directories(cluster):

@@ -1,5 +1,6 @@
 """A node that was absent during a rollback starts again, with the quorum of the abandoned history."""
 
+import re
 import shutil
 from contextlib import ExitStack
 
@@ -62,6 +63,11 @@ def abandon_changes(nodes, added_names, removed_names):
     roll_back_nodes(nodes, all_names, "abc")
 
 
+def wait_for_controller_log(nodes, pattern):
+    log_paths = [nodes.directory / name / name / "logs" / "controller.log" for name in "abc"]
+    return wait_until(lambda: re.search(pattern, "".join(path.read_text() for path in log_paths))).group()
+
+
 def check_returning_nodes(nodes, names, listed_names, expected_names, *flags):
     nodes.launch_nodes(names, listed_names, *flags)
     wait_until(lambda: len({read_member_names(nodes, name) for name in listed_names}) == 1)
@@ -75,16 +81,31 @@ def test_member_that_was_added_after_the_snapshot_leaves_the_recovered_quorum_in
     all_names = "abc" + added_names
     nodes.start_nodes("abc", all_names)
     if removed_names:  # Most of the last members are absent, and could still run the cluster.
-        log_paths = [nodes.directory / name / name / "logs" / "controller.log" for name in "abc"]
-        wait_until(lambda: any("which may still run it" in path.read_text() for path in log_paths))
+        wait_for_controller_log(nodes, "which may still run it")
         nodes.stop_nodes("abc")
         nodes.start_nodes("abc", all_names, "--moved")
-        wait_until(lambda: any("has recovered in epoch" in path.read_text() for path in log_paths))
+        wait_for_controller_log(nodes, "has recovered in epoch")
     erase_user(nodes, "u2")
     check_returning_nodes(nodes, added_names, all_names, "abc")
     change_quorum(nodes, "add", "d")
     nodes.stop_nodes("a")
     assert [count_suppressed_records(nodes, user_id) for user_id in ("u1", "u2")] == [1, 1]
+
+
+def test_rollback_needs_no_declared_move_once_the_last_members_start(nodes):
+    abandon_changes(nodes, "de", "ab")
+    nodes.start_nodes("abc", "abcde")
+    wait_for_controller_log(nodes, "which may still run it")
+    check_returning_nodes(nodes, "de", "abcde", "abc")
+    # A recovery that has listed the later objects of d or e requires a restore.
+    if wait_for_controller_log(nodes, "has recovered in epoch|kept later objects") == "kept later objects":
+        nodes.stop_nodes("abcde")
+        nodes.start_nodes("abcde", "abcde", "--restore")
+        get_json_output("restore", "--from-disks", "--config", nodes.directory / "c.toml")
+        nodes.stop_nodes("abcde")
+        nodes.start_nodes("abcde", "abcde")
+    assert count_suppressed_records(nodes, "u1") == 1
+    assert read_member_names(nodes, "c") == "abc"
 
 
 def test_abandoned_member_changes_no_quorum_of_a_restore(nodes):
