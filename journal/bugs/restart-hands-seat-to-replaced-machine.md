@@ -4,11 +4,12 @@ Status: fixed.
 
 ## Found by
 
-The independent, model-run test of the membership fixes.
+The independent, model-run test of the membership fixes. In 0.8.0, the successor returned.
 
 ## How it showed
 
 A replaced machine ran again under its successor's DNS name, where no node reached it. The successor restarted, and was refused from then on. With one more of the three members down, every prediction failed.
+With `replaced_volumes_are_destroyed`, an erasure became `purged` while the running successor kept its text.
 
 ## Cause
 

@@ -58,10 +58,11 @@ async def test_pauses(monkeypatch, uncached_index, cache_bytes, free_bytes, expe
 def damage_device(monkeypatch, path):
     """Make the device return a damaged sector for the present file at `path`, while the page cache has it intact."""
     file = path.open("rb")  # While it is open, no other file gets its inode.
+    status = os.fstat(file.fileno())  # A read in a thread may end after the caller has closed `file`.
 
     def read_damaged_file(read_path):
         data = read_from_device(read_path)
-        if os.path.samestat(os.stat(read_path), os.fstat(file.fileno())):
+        if os.path.samestat(os.stat(read_path), status):
             data[512:1024] = bytes(512)
         return data
 
