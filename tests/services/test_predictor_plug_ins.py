@@ -198,11 +198,15 @@ async def test_alias_of_a_built_in_model_is_summed_like_it(tmp_path):
         assert running.plane.reducers.requests
 
 
-async def send_batch(running, texts):
-    """Send one request for each of `texts` in one write. Return their statuses."""
+async def send_requests(running, texts):
+    """Send one request for each of `texts` in one write. Return the replies."""
     async with running.connect() as (reader, writer):
         writer.write(b"".join(encode_request({"texts": [text]}, Expunge_Min_Version=0) for text in texts))
-        return [(await read_response(reader)).status for _ in texts]
+        return [await read_response(reader) for _ in texts]
+
+
+async def send_batch(running, texts):
+    return [reply.status for reply in await send_requests(running, texts)]
 
 
 async def test_timeout_grows_with_the_length_of_a_text(tmp_path, monkeypatch):
@@ -290,8 +294,9 @@ async def test_short_requests_overtake_long_ones_which_keep_their_version(tmp_pa
 
 async def test_excess_short_requests_get_429_and_later_ones_are_answered(tmp_path):
     async with start_predictor(tmp_path, create_plug_in_config(tmp_path, model_class=PerInputModel)) as running:
-        bursts = await asyncio.gather(*(send_batch(running, ["hello"] * 200) for _ in range(10)))
-        assert {status for statuses in bursts for status in statuses} == {200, 429}
+        bursts = await asyncio.gather(*(send_requests(running, ["hello"] * 200) for _ in range(10)))
+        results = {(reply.status, reply.headers.get("retry-after")) for burst in bursts for reply in burst}
+        assert results == {(200, None), (429, "1")}
         assert (await running.predict_texts()).status == 200
 
 
