@@ -1,6 +1,7 @@
 """A cached kernel is verified before it is loaded, and a damaged one is compiled again."""
 
 import importlib.util
+import os
 import struct
 import subprocess
 import sys
@@ -20,6 +21,13 @@ import numba
 @numba.njit("int64(int64)", cache=True)
 def add_constant(value):
     return value + {CONSTANT}
+"""
+UNPACK_CODE = """
+from expunge.cluster.kernel_cache import select_kernel_cache
+select_kernel_cache()
+import numpy as np
+from expunge.data.kernels.packed_rows import read_field
+print(read_field(np.arange(16, dtype=np.uint8), np.array([1]), np.array([[0, 8, 0]]), 0)[0])
 """
 
 
@@ -54,6 +62,20 @@ def test_damaged_cache_file_is_replaced(tmp_path, damage, monkeypatch):
     path.write_bytes(damage(data))
     assert path.read_bytes() != data
     assert [run_kernel(), run_kernel()] == [(CONSTANT + 1, 0), (CONSTANT + 1, 1)]
+
+
+@pytest.mark.parametrize("damage", [lambda data: b"", lambda data: bytes(len(data)), lambda data: data[:9]])
+def test_damaged_product_kernel_is_recompiled_in_a_new_process(tmp_path, damage):
+    def run_kernel():
+        environment = os.environ | {"NUMBA_CACHE_DIR": str(tmp_path)}
+        return int(subprocess.check_output([sys.executable, "-c", UNPACK_CODE], env=environment))
+
+    assert run_kernel() == 1
+    paths = list(tmp_path.rglob("*.nbc"))
+    assert paths
+    for path in paths:
+        path.write_bytes(damage(path.read_bytes()))
+    assert run_kernel() == 1
 
 
 def list_cached_modules():

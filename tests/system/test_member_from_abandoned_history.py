@@ -104,6 +104,7 @@ def test_rollback_needs_no_declared_move_once_the_last_members_start(nodes):
         get_json_output("restore", "--from-disks", "--config", nodes.directory / "c.toml")
         nodes.stop_nodes("abcde")
         nodes.start_nodes("abcde", "abcde")
+    assert count_suppressed_records(nodes, "u1") == 1
     erase_user(nodes, "u2")
     assert read_member_names(nodes, "c") == "abc"
     change_quorum(nodes, "add", "d")
