@@ -29,7 +29,11 @@ def main() -> None:
 
     from expunge.cli.main import main as run_cli
 
-    exit_status = run_cli() or 0
+    try:
+        exit_status = run_cli() or 0
+    except SystemExit as error:  # As from the handler of SIGTERM of a node that waits to start.
+        exit_status = error.code if isinstance(error.code, int) else None
+        raise
     sys.exit(exit_status)
 
 

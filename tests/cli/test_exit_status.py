@@ -3,6 +3,8 @@
 import subprocess
 import sys
 
+import pytest
+
 # The thread that delivers obstore's result stays in Python code, as it does if a busy machine preempts it there.
 PROGRAM = """
 import asyncio, atexit, sys, time
@@ -28,13 +30,15 @@ def run_command(arguments):
     BlockingLoop().run_until_complete(put_object())
     sys.modules["slow_finalizer"] = SlowFinalizer()
     atexit.register(print, "exit handler")
-    return 3
+    LAST_STATEMENT
 
 expunge.cli.main.run_command = run_command
 expunge.__main__.main()
 """
 
 
-def test_command_keeps_its_exit_status_while_a_thread_of_obstore_runs():
-    result = subprocess.run([sys.executable, "-c", PROGRAM], capture_output=True, text=True, timeout=300)
+@pytest.mark.parametrize("last_statement", ["return 3", "sys.exit(3)"])
+def test_command_keeps_its_exit_status_while_a_thread_of_obstore_runs(last_statement):
+    program = PROGRAM.replace("LAST_STATEMENT", last_statement)
+    result = subprocess.run([sys.executable, "-c", program], capture_output=True, text=True, timeout=300)
     assert (result.returncode, result.stdout) == (3, "exit handler\n"), result.stderr
