@@ -292,6 +292,8 @@ No program can decide these cases. Each entry has the argument.
 
 ## Fixed bugs
 
+- [A node that waits for its bucket can abort at SIGTERM](bugs/waiting-node-aborts-at-sigterm.md)
+- [A node without the base founds the cluster, which then has no base](bugs/node-without-base-founds-cluster.md)
 - [One lost trainer in an outage of the bucket resets a healthy promoted shard](bugs/jobs-outage-resets-promoted-shard.md)
 - [A replaced cluster serves a purged user when its stopped members start again](bugs/returning-member-revives-replaced-original.md)
 - [After a rollback that lost nothing, every bucket backup is partial](bugs/rollback-makes-every-backup-partial.md)
