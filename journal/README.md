@@ -292,6 +292,7 @@ No program can decide these cases. Each entry has the argument.
 
 ## Fixed bugs
 
+- [A refused token can show as a lost connection](bugs/rpc-refusal-is-lost-in-a-reset.md)
 - [A node that waits for its bucket can abort at SIGTERM](bugs/waiting-node-aborts-at-sigterm.md)
 - [A node without the base founds the cluster, which then has no base](bugs/node-without-base-founds-cluster.md)
 - [One lost trainer in an outage of the bucket resets a healthy promoted shard](bugs/jobs-outage-resets-promoted-shard.md)

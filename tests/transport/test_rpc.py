@@ -14,7 +14,7 @@ from expunge.config import Config, NodeConfig, ProcessSettings, TlsConfig
 from expunge.errors import ExpungeError, InvalidInputError, NotLeaderError, UnauthorizedError, UnavailableError
 from expunge.protocol import GetLedgerHead, JobAssignment, PollJobs, ReleasePin, RemoveNode, RequestAudit
 from expunge.transport import rpc
-from expunge.transport.frames import FrameProtocol, encode_body
+from expunge.transport.frames import FrameProtocol, encode_body, encode_header
 from expunge.transport.rpc import BulkRead, BulkRequest, Ping, RpcPool, RpcServer
 from expunge.transport.secrets_file import create_internal_pool, create_internal_server
 from tests.support.waiting import wait_until_async
@@ -346,3 +346,30 @@ async def test_connection_that_reaches_another_node_is_closed_before_any_call(po
         await pool.call(HOST, port, ReleasePin(2), 30)
     await server.close()
     assert handled_requests == [ReleasePin(2)]
+
+
+async def test_refusal_is_read_if_the_server_closes_directly_after_the_first_write(monkeypatch):
+    """A write to a closed peer causes a reset, and the next one fails before the refusal is read."""
+
+    class RefusingTransport:
+        def __init__(self, transport):
+            self._transport, self._has_refused = transport, False
+
+        def __getattr__(self, name):
+            return getattr(self._transport, name)
+
+        def writelines(self, parts):
+            self._transport.writelines(parts)
+            if not self._has_refused:
+                self._has_refused = True
+                with listener.accept()[0] as peer:
+                    assert b"token" in peer.recv(4096)
+                    peer.sendall(encode_header(rpc._HANDSHAKE_CALL_ID, "", 0))
+
+    connection_made = FrameProtocol.connection_made
+    monkeypatch.setattr(FrameProtocol, "connection_made", lambda self, x: connection_made(self, RefusingTransport(x)))
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        pool = RpcPool("token", None)
+        with pytest.raises(UnauthorizedError):
+            await pool.call(*listener.getsockname(), Ping(), 30)
+        await pool.close()

@@ -54,6 +54,10 @@ def _check_body_size(body_size: int) -> None:
         raise RequestTooLargeError(f"{body_size=} exceeds {MAX_BODY_BYTES}")
 
 
+def encode_header(call_id: int, label: str, body_size: int) -> bytes:
+    return _HEADER.pack(body_size, call_id, len(label)) + label.encode("ascii")
+
+
 class FrameProtocol(asyncio.BufferedProtocol):
     """Splits a stream into frames. A frame above `max_body_bytes` aborts the connection."""
 
@@ -85,7 +89,7 @@ class FrameProtocol(asyncio.BufferedProtocol):
         if self.transport.is_closing():
             return
         body_size = sum(map(len, body))
-        parts = [_HEADER.pack(body_size, call_id, len(label)) + label.encode("ascii"), *body]
+        parts = [encode_header(call_id, label, body_size), *body]
         if body_size <= _MAX_WRITE_BYTES and not self._unsent_parts:
             self.transport.writelines(parts)
         else:

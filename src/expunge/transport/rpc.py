@@ -32,7 +32,7 @@ from expunge.errors import (
 )
 from expunge.format_versions import PROTOCOL_VERSION
 from expunge.protocol import Request
-from expunge.transport.frames import MAX_BODY_BYTES, Body, FrameProtocol, encode_body
+from expunge.transport.frames import MAX_BODY_BYTES, Body, FrameProtocol, encode_body, encode_header
 from expunge.transport.listener import Listener
 from expunge.transport.peer_table import Address, PeerState, PeerTable, get_address
 from expunge.transport.quorum import gather_replies
@@ -365,8 +365,11 @@ class _ClientConnection(FrameProtocol):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
         _enable_keepalive(transport.get_extra_info("socket"))
-        self.send_frame(_HANDSHAKE_CALL_ID, _HANDSHAKE_LABEL, [self.token.encode()])
-        self.send_frame(_HOST_CALL_ID, _HOST_LABEL, [self.route[0].encode()])
+        token, host = self.token.encode(), self.route[0].encode()
+        # One write: after a refusal of the token, a second would cause a reset, and the call's write would hide it.
+        parts = [encode_header(_HANDSHAKE_CALL_ID, _HANDSHAKE_LABEL, len(token)), token]
+        if not self.transport.is_closing():
+            self.transport.writelines([*parts, encode_header(_HOST_CALL_ID, _HOST_LABEL, len(host)), host])
         self._may_send.set()
 
     def connection_lost(self, exc: Exception | None) -> None:
