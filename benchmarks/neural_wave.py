@@ -353,7 +353,7 @@ class NeuralRun:
         records = self.load.get_records()
         self.violations += [
             *checks.check_no_failures(records),
-            *checks.check_latency(records, self.arguments.max_latency_seconds),
+            *checks.check_latency(records, self.arguments.max_latency_seconds, max_attempt_count=None),
             *checks.check_monotonic_versions(records),
             *checks.check_consistent_scores(records),
             *checks.check_clean_versions(records, self.acknowledgments),

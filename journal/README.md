@@ -855,3 +855,5 @@ No program can decide these cases. Each entry has the argument.
 - [An unpin during the conformance checks leaves the trainers without a pin](bugs/plug-ins-unpin-during-checks.md)
 - [A worker receives the admin token or a node's private key](bugs/workers-receive-secrets.md)
 - [A retired token keeps working on a worker](bugs/workers-retired-token-accepted.md)
+- [The benchmark passed its check of predictions only with a third attempt](bugs/benchmark-allows-third-attempt.md)
+- [The load generator did not recover from a lost zone](bugs/benchmark-load-never-recovers.md)

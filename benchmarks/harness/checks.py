@@ -35,13 +35,16 @@ def check_no_failures(records: np.ndarray, request_kind: str = "predictions") ->
     return [f"{request_kind} failed (status 0 is no reply): {counts_by_status=}"] if counts_by_status else []
 
 
-def check_latency(records: np.ndarray, max_seconds: float) -> list[str]:
-    """Check that each prediction had a 200 within `max_seconds` of its scheduled send, on any of its attempts."""
+def check_latency(records: np.ndarray, max_seconds: float, max_attempt_count: int | None = 2) -> list[str]:
+    """Check that each prediction had a 200 within `max_seconds` of its scheduled send, and in `max_attempt_count`."""
     is_failed = (records["status"] != 200) | (records["replied_at"] - records["scheduled_at"] > max_seconds * 1e9)
+    if max_attempt_count is not None:
+        is_failed |= records["attempt_count"] > max_attempt_count
     if not is_failed.any():
         return []
     first, last = ((records["scheduled_at"][is_failed][[0, -1]] - records["scheduled_at"][0]) / 1e9).round(1)
-    return [f"{is_failed.sum()} predictions had no 200 within {max_seconds} s, from {first} to {last} s into the load"]
+    limit = f"{max_seconds} s ({max_attempt_count=})"
+    return [f"{is_failed.sum()} predictions had no 200 within {limit}, from {first} to {last} s into the load"]
 
 
 def check_answered_share(records: np.ndarray) -> list[str]:

@@ -22,16 +22,19 @@ SOURCE_FILE = Path(__file__).with_name("load_generator.c")
 REQUESTS_PER_THREAD_SECOND = 20_000
 # `status` is 0 without a reply, and `sent_at` is 0 for a request that timed out before a connection was free.
 # `score` is that of the request's first message, whose index is `message_index`.
+# `attempt_count` is the number of the attempt that ended the request, and `first_*` describe the first attempt.
 # `lacked_connection` means that its thread had no idle connection at some time between its schedule and its send.
 RECORD_DTYPE = np.dtype(
     [
         ("scheduled_at", "i8"),
         ("sent_at", "i8"),
         ("replied_at", "i8"),
+        ("first_ended_at", "i8"),
         ("version", "i8"),
         ("score", "f8"),
         ("message_index", "u4"),
         ("status", "u2"),
+        ("first_status", "u2"),
         ("voter_count", "u2"),
         ("attempt_count", "u2"),
         ("lacked_connection", "?"),
@@ -54,7 +57,7 @@ class LoadOptions:
     is_sequential: bool = False
     has_version_token: bool = True
     timeout_seconds: float = 10
-    # Above 0, a failed request is retried on another URL, and each silence of this length adds one of two hedges.
+    # Above 0, a failed request is retried on another URL, and a silence of this length adds one concurrent attempt.
     hedge_seconds: float = 0
     # Below 0, the generator precedes the other processes of its machine, if it may raise its priority.
     niceness: int = 0
@@ -170,9 +173,13 @@ def summarize_requests(records: np.ndarray) -> dict[str, float]:
     if len(records) < 2:
         return {"count": len(records)}
     sent = records[records["sent_at"] > 0]
+    first_attempts = summarize_seconds((records["first_ended_at"] - records["scheduled_at"]) / 1e9)
     answered_count = int(np.count_nonzero(records["status"] // 100 == 2))
     return summarize_seconds((records["replied_at"] - records["scheduled_at"]) / 1e9) | {
         "failed_count": len(records) - answered_count,
+        "first_attempt_p99_ms": first_attempts["p99_ms"],
+        "first_attempt_max_ms": first_attempts["max_ms"],
+        "first_attempt_failed_count": int(np.count_nonzero(records["first_status"] // 100 != 2)),
         "retried_count": int(np.count_nonzero(records["attempt_count"] > 1)),
         "lacked_connection_count": int(np.count_nonzero(records["lacked_connection"])),
         "answered_per_second": round(answered_count * 1e9 / int(np.ptp(records["replied_at"]))),

@@ -33,15 +33,15 @@ enum { REPLY_BYTES = 64 * 1024, HEAD_BYTES = 1024, MAX_EVENTS = 256 };
 enum { MIN_SLEEP_NS = 50000, SCAN_INTERVAL_NS = 5000000, BACKOFF_NS = 50000000, CONNECT_NS = 200000000 };
 enum { ACCEPT_NS = 250000, MAX_HANDSHAKE_SECONDS = 30, TLS_RECORD_BYTES = 16 * 1024 };
 enum { OUTPUT_BUFFER_SECONDS = 10, MIN_OUTPUT_RECORDS = 1024, OUTPUT_INTERVAL_US = 10000 };
-// As in expunge.client: MAX_CONCURRENT_ATTEMPTS and SUSPICION_SECONDS.
-enum { MAX_CONCURRENT_ATTEMPTS = 3, SUSPICION_NS = 1000000000 };
+// As SUSPICION_SECONDS in expunge.client.
+enum { SUSPICION_NS = 1000000000 };
 
 // The layout matches RECORD_DTYPE in load.py. Times are CLOCK_MONOTONIC nanoseconds. Status 0 means no reply.
 typedef struct __attribute__((packed)) {
-    int64_t scheduled_at, sent_at, replied_at, version;
+    int64_t scheduled_at, sent_at, replied_at, first_ended_at, version;
     double score;
     uint32_t message_index;
-    uint16_t status, voter_count, attempt_count;
+    uint16_t status, first_status, voter_count, attempt_count;
     bool lacked_connection;
 } Record;
 
@@ -50,10 +50,12 @@ typedef struct Connection {
     SSL *tls;                      // NULL while closed, and without TLS.
     struct Target *target;
     struct Connection *next_idle;
-    struct Connection *earlier, *later;  // The adjacent running attempts of the same request.
-    bool is_busy, is_superseded;   // Superseded: another attempt was answered first, so this reply is discarded.
+    struct Connection *other;      // The other running attempt of the same request.
+    bool is_busy, is_superseded;   // Superseded: the request has its result, so this reply is discarded.
+    int attempt_number;
     int64_t attempt_started_at;
-    Record record;
+    Record record;                 // Its attempt_count is that of the attempts started so far.
+    Record result;                 // A first attempt holds its request's result until it has ended itself.
     size_t head_size, written_size, reply_size;
     char head[HEAD_BYTES], reply[REPLY_BYTES];
 } Connection;
@@ -112,7 +114,6 @@ static void flush_records(Worker *worker) {
 }
 
 static void write_record(Worker *worker, Record record) {
-    record.replied_at = read_clock();
     while (worker->recorded_count - worker->written_count == output_capacity) usleep(OUTPUT_INTERVAL_US);
     worker->output[worker->recorded_count % output_capacity] = record;
     worker->recorded_count++;
@@ -197,45 +198,54 @@ static Connection *acquire_connection(Worker *worker, int64_t now) {
     return fallback ? take_idle(fallback) : NULL;
 }
 
-// Count the attempts from `connection` back to the first one that go to `target`, or to any if that is NULL.
-static int count_attempts(const Connection *connection, const Target *target) {
-    return connection ? (!target || connection->target == target) + count_attempts(connection->earlier, target) : 0;
-}
-
-// A hedge goes to the target that answered last, because several may be unreachable.
-static Connection *acquire_hedge(Worker *worker, const Connection *newest, int64_t now) {
+// A further attempt goes to the target that answered last, because several may be unreachable.
+static Connection *acquire_failover(Worker *worker, const Target *excluded, int64_t now) {
     Target *best = NULL;
     for (Target *target = worker->targets; target < worker->targets + target_count; target++)
-        if (!count_attempts(newest, target) && is_available(target, now) && (!best || target->answered_at > best->answered_at))
-            best = target;
+        if (target != excluded && is_available(target, now) && (!best || target->answered_at > best->answered_at)) best = target;
     return best ? take_idle(best) : NULL;
+}
+
+static void finish_request(Worker *worker, Connection *connection, int status, int64_t now) {
+    Record result = connection->record;
+    result.status = status;
+    result.replied_at = now;
+    result.attempt_count = connection->attempt_number;
+    connection->is_superseded = true;
+    if (connection->other) connection->other->is_superseded = true;
+    if (connection->attempt_number == 1) connection->result = result;
+    else if (connection->other && connection->other->attempt_number == 1) connection->other->result = result;
+    else write_record(worker, result);
 }
 
 static void finish_attempt(Worker *worker, Connection *connection, int status) {
     bool is_retryable = has_failover && (status == 0 || status == 429 || status >= 500);
-    Connection *earlier = connection->earlier, *later = connection->later;
+    Connection *other = connection->other;
     Target *target = connection->target;
     int64_t now = read_clock();
-    connection->record.status = status;
     if (is_retryable) {
         target->backoff_until = now + BACKOFF_NS;
         target->suspect_until = now + SUSPICION_NS;
-        if (!connection->is_superseded && !earlier && !later) worker->retries[worker->retry_count++] = connection->record;
     } else {
         target->answered_at = now;
         if (!connection->is_superseded) {
             target->suspect_until = 0;
-            for (Connection *other = later; other; other = other->later) other->is_superseded = true;
-            for (Connection *other = earlier; other; other = other->earlier) {
-                other->is_superseded = true;
-                other->target->suspect_until = now + SUSPICION_NS;
-            }
-            write_record(worker, connection->record);
+            if (other && other->attempt_number < connection->attempt_number) other->target->suspect_until = now + SUSPICION_NS;
+            finish_request(worker, connection, status, now);
         }
     }
-    if (earlier) earlier->later = later;
-    if (later) later->earlier = earlier;
-    connection->earlier = connection->later = NULL;
+    if (connection->attempt_number == 1) {
+        Record *record = connection->is_superseded ? &connection->result : other ? &other->record : &connection->record;
+        record->first_ended_at = now;
+        record->first_status = status;
+        if (connection->is_superseded) write_record(worker, *record);
+    }
+    if (!connection->is_superseded && !other) {
+        connection->record.status = status;
+        worker->retries[worker->retry_count++] = connection->record;
+    }
+    if (other) other->other = NULL;
+    connection->other = NULL;
     connection->is_busy = connection->is_superseded = false;
     worker->busy_count--;
     append_idle(connection);
@@ -272,6 +282,8 @@ static void start_attempt(Worker *worker, Connection *connection, Record record)
     connection->attempt_started_at = read_clock();
     if (record.attempt_count++ == 0) record.sent_at = connection->attempt_started_at;
     connection->record = record;
+    connection->attempt_number = record.attempt_count;
+    if (connection->other) connection->other->record.attempt_count = record.attempt_count;
     connection->head_size = sprintf(
         connection->head,
         has_version_token ? "%sContent-Length: %zu\r\nExpunge-Min-Version: %lld\r\n\r\n" : "%sContent-Length: %zu\r\n\r\n",
@@ -311,19 +323,22 @@ static void read_reply(Worker *worker, Connection *connection) {
     if (strcasestr(reply, "\r\nconnection: close")) close_connection(worker, connection);
 }
 
-// Close the connections whose request timed out, and hedge those that have been silent for hedge_ns.
+// Fail the requests that have timed out, and hedge those that have been silent for hedge_ns.
+// A connection is closed only after its own timeout. In a backlog, each request would otherwise cost a TLS handshake.
 static void scan_connections(Worker *worker, int64_t now) {
     for (int index = 0; index < worker->connection_count; index++) {
         Connection *connection = &worker->connections[index];
         if (!connection->is_busy) continue;
-        if (now - connection->record.scheduled_at > timeout_ns) {
+        if (!connection->is_superseded && now - connection->record.scheduled_at > timeout_ns)
+            finish_request(worker, connection, 0, now);
+        if (now - connection->attempt_started_at > timeout_ns) {
             close_connection(worker, connection);
-        } else if (has_failover && !connection->later && !connection->is_superseded &&
-                   now - connection->attempt_started_at > hedge_ns && count_attempts(connection, NULL) < MAX_CONCURRENT_ATTEMPTS) {
-            Connection *hedge = acquire_hedge(worker, connection, now);
+        } else if (has_failover && !connection->other && !connection->is_superseded &&
+                   now - connection->attempt_started_at > hedge_ns) {
+            Connection *hedge = acquire_failover(worker, connection->target, now);
             if (!hedge) continue;
-            connection->later = hedge;
-            hedge->earlier = connection;
+            connection->other = hedge;
+            hedge->other = connection;
             start_attempt(worker, hedge, connection->record);
         }
     }
@@ -358,12 +373,14 @@ static void send_due_requests(Worker *worker, int64_t now) {
         bool is_retry = worker->retry_count > 0;
         int64_t scheduled_at = is_retry ? worker->retries[worker->retry_count - 1].scheduled_at : worker->next_scheduled_at;
         bool is_expired = now - scheduled_at > timeout_ns;
-        Connection *connection = is_expired ? NULL : acquire_connection(worker, now);
+        Connection *connection = is_expired ? NULL : is_retry ? acquire_failover(worker, NULL, now) : acquire_connection(worker, now);
         if (!connection && !is_expired) {
             worker->exhausted_at = now;
             return;
         }
         Record record = is_retry ? worker->retries[--worker->retry_count] : take_scheduled_request(worker);
+        record.replied_at = now;
+        if (!is_retry) record.first_ended_at = now;
         if (connection) start_attempt(worker, connection, record);
         else write_record(worker, record);
     }

@@ -41,6 +41,12 @@ def test_reply_after_the_latency_limit_fails(records: np.ndarray, offset_ns: int
     assert bool(checks.check_latency(records, 1)) == is_violation
 
 
+@pytest.mark.parametrize(("attempt_count", "is_violation"), [(2, False), (3, True)])
+def test_reply_to_a_third_attempt_fails(records: np.ndarray, attempt_count: int, is_violation: bool) -> None:
+    records["attempt_count"][7] = attempt_count
+    assert bool(checks.check_latency(records, 1)) == is_violation
+
+
 def test_empty_history_fails(records: np.ndarray) -> None:
     assert checks.check_no_failures(records[:0])
 

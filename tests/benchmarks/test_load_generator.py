@@ -18,7 +18,7 @@ from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
 from benchmarks.harness.driver_stalls import describe_slow_periods, sample_driver
-from benchmarks.harness.load import LoadGenerator, LoadOptions, create_predict_bodies
+from benchmarks.harness.load import LoadGenerator, LoadOptions, create_predict_bodies, summarize_requests
 from expunge.transport.certificates import CertificateAuthority
 
 pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="the load generator uses epoll")
@@ -111,25 +111,75 @@ async def test_hedge_avoids_a_second_unresponsive_predictor() -> None:
     assert set(records["status"].tolist()) == {200}
 
 
-async def test_third_attempt_answers_a_request_whose_first_two_are_held() -> None:
+async def test_request_whose_two_attempts_are_held_gets_no_third() -> None:
     attempt_counts: Counter[bytes] = Counter()
     is_finished = asyncio.Event()
 
     async def answer_third_attempt(request: web.BaseRequest) -> web.Response:
         body = await request.read()
         attempt_counts[body] += 1
-        if attempt_counts[body] == 3:
-            return await answer_prediction(request)
         if attempt_counts[body] < 3:
             await is_finished.wait()
-        return await refuse_prediction(request)
+        return await answer_prediction(request)
 
     async with AsyncExitStack() as servers:
         urls = [await servers.enter_async_context(serve_handler(answer_third_attempt)) for _ in range(4)]
-        options = {"is_sequential": True, "hedge_seconds": 0.05, "timeout_seconds": 20, "connection_count": 48}
+        options = {"is_sequential": True, "hedge_seconds": 0.05, "timeout_seconds": 3, "connection_count": 48}
         records = await run_load(urls, create_predict_bodies(MESSAGES[:4]), **options)
         is_finished.set()
-    assert records["status"].tolist() == [200] * 4
+    assert records["status"].tolist() == [0] * 4
+    assert list(attempt_counts.values()) == [2] * 4
+
+
+async def test_hedge_after_a_refused_hedge_is_the_third_attempt() -> None:
+    attempt_count, is_answered = 0, asyncio.Event()
+
+    async def answer_third_attempt(request: web.BaseRequest) -> web.Response:
+        nonlocal attempt_count
+        attempt_count += 1
+        if attempt_count == 3:
+            asyncio.get_running_loop().call_later(1, is_answered.set)
+            return await answer_prediction(request)
+        if attempt_count == 1:
+            await is_answered.wait()
+        return await refuse_prediction(request)
+
+    async with serve_handler(answer_third_attempt) as first_url, serve_handler(answer_third_attempt) as second_url:
+        options = {"is_sequential": True, "hedge_seconds": 0.5, "timeout_seconds": 30}
+        records = await run_load([first_url, second_url], create_predict_bodies(MESSAGES[:1]), **options)
+    assert records[["status", "first_status", "attempt_count"]].tolist() == [(200, 503, 3)]
+
+
+async def test_first_attempt_is_timed_after_its_hedge_has_answered() -> None:
+    seen_bodies = set()
+
+    async def delay_first_attempt(request: web.BaseRequest) -> web.Response:
+        if (body := await request.read()) not in seen_bodies:
+            seen_bodies.add(body)
+            await asyncio.sleep(3)
+        return await answer_prediction(request)
+
+    async with serve_handler(delay_first_attempt) as first_url, serve_handler(delay_first_attempt) as second_url:
+        options = {"is_sequential": True, "hedge_seconds": 0.5, "timeout_seconds": 30}
+        records = await run_load([first_url, second_url], create_predict_bodies(MESSAGES[:2]), **options)
+    assert records[["status", "first_status", "attempt_count"]].tolist() == [(200, 200, 2)] * 2
+    summary = summarize_requests(records)
+    assert summary["max_ms"] < 3000 <= summary["first_attempt_p99_ms"]
+
+
+async def test_backlog_older_than_the_timeout_closes_no_answering_connection() -> None:
+    """With TLS, a handshake for each request would sustain the backlog."""
+    client_addresses = []
+
+    async def answer_slowly(request: web.BaseRequest) -> web.Response:
+        client_addresses.append(request.transport.get_extra_info("peername"))
+        await asyncio.sleep(0.1)
+        return await answer_prediction(request)
+
+    async with serve_handler(answer_slowly) as url:
+        records = await run_load([url], max_seconds=2, timeout_seconds=3, connection_count=4)
+    assert (records["sent_at"] - records["scheduled_at"]).max() > 2.9e9
+    assert len(set(client_addresses)) == 4
 
 
 async def test_slow_period_shows_a_stopped_generator() -> None:
