@@ -20,18 +20,22 @@ from benchmarks.harness.wave import WaveRun
 
 parser = create_parser(__doc__)
 parser.add_argument("--count", type=int, default=1)
+parser.add_argument("--first-index", type=int, default=0, help="waves of different indexes erase different users")
 parser.add_argument("--state", default="purged", choices=["retrained", "purged"])
 arguments = parser.parse_args()
 profile = create_profile(arguments)
 dataset = Dataset(profile)
 
 
-async def run_wave(shape: str) -> None:
-    seed = int(time.time())
+async def run_wave(shape: str, wave_index: int) -> None:
+    seed = wave_index + 1
     # Live batches and erased users must differ from those of earlier runs, which would cost nothing.
-    dataset._live_batch_sizes = [0] * (seed % 100_000 * 10)
+    dataset._live_batch_sizes = [0] * (seed * 100_000)
     dataset.individual_user_ids = iter(dataset.synthetic.select_wave("uniform", 5000, seed + 10**6))
     user_ids = dataset.synthetic.select_wave(shape, profile.wave_size, seed)
+    if shape == "new":
+        account_count = (wave_index // len(profile.shapes) + 1) * profile.wave_size
+        user_ids = dataset.synthetic.select_wave(shape, account_count)[: profile.wave_size]
     async with GatewayClient(read_attached_endpoints()) as gateway:
         wave_run = WaveRun(profile, dataset, gateway, user_ids, arguments.state, profile.day_seconds)
         history = await wave_run.run(await gateway.list_predictor_urls())
@@ -46,8 +50,9 @@ async def run_wave(shape: str) -> None:
     if arguments.state == "purged":
         violations += wave_recovery.check_history(history)
     figures = {"shape": shape, "start": round(time.time() - (time.monotonic_ns() - start_time) / 1e9, 3)}
-    print(json.dumps(figures | select_main_figures(summary) | {"violations": violations}), flush=True)
+    figures |= {name: summary[name] for name in ("matched_records", "predictions", "stages")}
+    print(json.dumps(select_main_figures(summary) | figures | {"violations": violations}), flush=True)
 
 
-for shape in itertools.islice(itertools.cycle(profile.shapes), arguments.count):
-    uvloop.run(run_wave(shape))
+for index, shape in enumerate(itertools.islice(itertools.cycle(profile.shapes), arguments.count)):
+    uvloop.run(run_wave(shape, arguments.first_index + index))
