@@ -237,6 +237,7 @@ before the split into subpackages.
 ## Decisions of 0.9.0
 
 - [A plug-in scores in its own process](decisions/plug-in-serving-processes.md)
+- [0.8.0 and 0.9.0 alternately, on the same machines](decisions/alternating-waves.md)
 
 ## Open bugs
 
