@@ -161,7 +161,7 @@ class Cluster:
             return description
         if any(gateway.open_operation_count for gateway in self.list_processes("gateway")):
             return "a gateway has an unfinished operation"
-        if keys := [key for key in checker.state if key.startswith(("erasure/", "result/", "batch/", "predictor/"))]:
+        if keys := [key for key in checker.state if key.startswith(("erasure/", "result", "batch/", "predictor/"))]:
             return f"the control state still has {keys}"
         for name, predictor in self.predictors.items():
             if not predictor.lease.can_answer(checker.version, 0, predictor.read_clock()):

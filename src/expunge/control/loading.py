@@ -13,7 +13,8 @@ from expunge.config import Config
 from expunge.control.erasure.stored_erasures import StoredErasures
 from expunge.control.erasure.tracker import ErasureTracker
 from expunge.control.shards import load_shards
-from expunge.control.state.entities import ERASURE_PREFIX, HEADER_KEY, RESULT_PREFIX, HeaderRecord
+from expunge.control.state.entities import ERASURE_PREFIX, HEADER_KEY, HeaderRecord
+from expunge.control.state.results import RESULT_PREFIXES
 from expunge.control.state.shard_table import CATALOG_KEY, ShardTable
 from expunge.control.state.write_batch import WriteBatch, load_values
 from expunge.data.tombstones.sealing import RouteCipher
@@ -47,7 +48,7 @@ class StateLoader:
         for key, value in changes.items():
             if key.startswith(ERASURE_PREFIX):
                 self._erasures.apply_record(key, value)
-            elif key.startswith(RESULT_PREFIX):
+            elif key.startswith(RESULT_PREFIXES):
                 self._erasures.apply_result(key, value)
             elif value is None:
                 self._other_values.pop(key, None)

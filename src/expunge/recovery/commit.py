@@ -23,7 +23,6 @@ from expunge.control.shards import fence_stored_shard, load_shards
 from expunge.control.state.entities import (
     ERASURE_PREFIX,
     HEADER_KEY,
-    RESULT_PREFIX,
     UNREAD_DATA_KEY,
     ErasureRecord,
     HeaderRecord,
@@ -36,6 +35,7 @@ from expunge.control.state.entities import (
     get_shard_key,
 )
 from expunge.control.state.recovery_report import RECOVERY_KEY
+from expunge.control.state.results import RESULT_PREFIXES
 from expunge.control.state.shard_table import CATALOG_KEY, ShardTable
 from expunge.control.state.write_batch import Changes, WriteBatch
 from expunge.control.versions.acknowledgment import save_recovered_leases
@@ -59,7 +59,7 @@ def create_recovery_commit(evidence: Evidence, plan: RecoveryPlan) -> Changes:
         disk_ids = evidence.inventory.written_disk_ids
         save_restored_members(write_batch, evidence.config.cluster.nodes, stored, disk_ids)
     else:
-        kept_keys = [key for key in stored if not key.startswith((ERASURE_PREFIX, RESULT_PREFIX, FINDING_PREFIX))]
+        kept_keys = [key for key in stored if not key.startswith((ERASURE_PREFIX, *RESULT_PREFIXES, FINDING_PREFIX))]
         # The report covers the lost changes, so a later rollback to this commit has not lost them again.
         change_number = max([old_state.header.change_number, *(item.change_number or 0 for item in evidence.archives)])
         header = replace(old_state.header, change_number=change_number, open_ingest_ids=())

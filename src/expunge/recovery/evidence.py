@@ -13,17 +13,17 @@ from expunge.control.state.entities import (
     BATCH_PREFIX,
     ERASURE_PREFIX,
     HEADER_KEY,
-    RESULT_PREFIX,
     UNREAD_DATA_KEY,
     BatchRecord,
     ErasureRecord,
     HeaderRecord,
 )
 from expunge.control.state.recovery_report import RECOVERY_KEY, RecoveryRecord
+from expunge.control.state.results import load_results
 from expunge.control.state.shard_table import ShardTable
 from expunge.control.state.write_batch import WriteBatch, load_values
 from expunge.control.versions.tracker import VersionTracker
-from expunge.formats import Batch, ErasureDetails, LedgerEntry, LedgerHead, ShardCopy, ShardResult, VersionHistory
+from expunge.formats import Batch, ErasureDetails, LedgerEntry, LedgerHead, ShardCopy, VersionHistory
 from expunge.protocol import UnreadData
 from expunge.storage.archive.ledger_archive import ArchiveRecord
 
@@ -101,8 +101,8 @@ class OldState:
     @cached_property
     def ledger(self) -> LedgerContents:
         erasures = {key: ErasureDetails(record.status, []) for key, record in self.erasure_records.items()}
-        for result in load_values(self.stored, RESULT_PREFIX, ShardResult):
-            erasures[result.erasure_id].results.append(result)
+        for erasure_id, results in load_results(self.stored).items():
+            erasures[erasure_id].results.extend(results)
         return LedgerContents({}, self.commit_number, self.header.ledger_head, list(erasures.values()))
 
     def precedes_unread_data(self, erasure_id: str) -> bool:

@@ -4,13 +4,15 @@ Arrow is imported late, because most commands that read these values meet only s
 """
 
 _CODEC = "zstd"
+# The window of level 1 misses the digests that the results of different erasures share, which doubles the size.
+_LEVEL = 3
 _SIZE_BYTES = 8
 
 
 def compress_bytes(data: bytes) -> bytes:
     import pyarrow as pa
 
-    compressed: bytes = pa.compress(data, _CODEC, asbytes=True)
+    compressed: bytes = pa.Codec(_CODEC, _LEVEL).compress(data, asbytes=True)
     return len(data).to_bytes(_SIZE_BYTES) + compressed
 
 

@@ -1,16 +1,18 @@
 """The decoded erasures of a control state, which a standby keeps current one key at a time."""
 
+from collections.abc import Sequence
+
 from msgspec import Struct, field
 from msgspec.msgpack import Decoder
 
 from expunge.catalog import Routes
-from expunge.control.state.entities import ERASURE_PREFIX, RESULT_PREFIX, ErasureRecord
+from expunge.control.state.entities import ERASURE_PREFIX, ErasureRecord
+from expunge.control.state.results import decode_results, parse_erasure_id
 from expunge.data.tombstones.sealing import RouteCipher
 from expunge.errors import InvariantError
 from expunge.formats import ShardResult
 
 _RECORD_DECODER = Decoder(ErasureRecord)
-_RESULT_DECODER = Decoder(ShardResult)
 
 
 class StoredErasure(Struct, gc=False):
@@ -18,7 +20,7 @@ class StoredErasure(Struct, gc=False):
     record: ErasureRecord | None = None
     routes: Routes = field(default_factory=dict)
     # By their keys in the control state.
-    results: dict[str, ShardResult] = field(default_factory=dict)
+    results: dict[str, Sequence[ShardResult]] = field(default_factory=dict)
 
     def get_record(self) -> ErasureRecord:
         if self.record is None:
@@ -48,13 +50,13 @@ class StoredErasures:
             erasure.routes = self._cipher.open_routes(erasure.record.sealed_routes, erasure_id)
 
     def apply_result(self, key: str, value: bytes | None) -> None:
-        erasure_id, _, _shard_index = key.removeprefix(RESULT_PREFIX).rpartition("/")
+        erasure_id = parse_erasure_id(key)
         results = self._get_or_create_erasure(erasure_id).results
         if value is None:
             results.pop(key, None)
             self._remove_if_empty(erasure_id)
         else:
-            results[key] = _RESULT_DECODER.decode(value)
+            results[key] = decode_results(key, value)
 
     def _get_or_create_erasure(self, erasure_id: str) -> StoredErasure:
         if (erasure := self.by_id.get(erasure_id)) is None:

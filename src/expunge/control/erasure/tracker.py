@@ -31,8 +31,8 @@ from expunge.control.state.entities import (
     create_erasure_record,
     encode_shard_indexes,
     get_erasure_key,
-    get_result_key,
 )
+from expunge.control.state.results import ResultWriter, merge_results
 from expunge.control.state.shard_table import ShardTable
 from expunge.control.state.write_batch import WriteBatch, load_values
 from expunge.control.versions.acknowledgment import Requirement
@@ -75,6 +75,7 @@ class ErasureTracker:
         self._shards = shards
         self._cipher = RouteCipher(tombstone_key)
         self._result_cipher = ResultCipher(tombstone_key)
+        self._results = ResultWriter(write_batch)
         self._admitted: list[Erasure] = []
         self._newly_enforced: list[Erasure] = []
         self._newly_trained: list[Erasure] = []
@@ -146,9 +147,10 @@ class ErasureTracker:
             if self._ensembles and not record.status.ensembles and not has_copy:
                 record = replace(record, status=replace(record.status, ensembles=self._ensembles))
             erasure = self._track_erasure(record, stored.routes, now, unix_time, is_individual=False)
-            erasure.results += stored.results.values()
-            if erasure.unclean_count and erasure.results:
-                self._index_restored_results(erasure)
+            if stored.results:
+                erasure.results, erasure.result_keys = merge_results(stored.results), dict.fromkeys(stored.results)
+                if erasure.unclean_count:
+                    self._index_restored_results(erasure)
 
     def _index_restored_results(self, erasure: Erasure) -> None:
         for index, result in enumerate(erasure.results):
@@ -266,12 +268,14 @@ class ErasureTracker:
                     continue
                 # After a restore has removed the records, the job matches none, so the restore's counts stay.
                 index = self._restored_indexes.pop((result.erasure_id, result.shard_index), None)
+                kept_result = result if index is None else erasure.results[index]
+                if not kept_result.weights_digest and not result.sealed_fields:
+                    kept_result = replace(kept_result, weights_digest=weights_digest)
                 if index is None:
-                    index = len(erasure.results)
-                    erasure.results.append(result)
-                if not erasure.results[index].weights_digest and not result.sealed_fields:
-                    erasure.results[index] = replace(erasure.results[index], weights_digest=weights_digest)
-                self._write_batch.save(get_result_key(result), erasure.results[index])
+                    self._results.append_result(erasure, kept_result)
+                else:
+                    erasure.results[index] = kept_result
+                    self._results.save_changed_result(erasure, kept_result)
 
     def add_restored_digests(self, shard: Shard, weights_digest: bytes) -> None:
         """Complete the sealed results of a restore. The job that has just trained `shard` matched nothing to report."""
@@ -284,7 +288,7 @@ class ErasureTracker:
             key = erasure_id, cipher.compute_pseudonym(erasure_id, shard.record.index)
             if (index := self._restored_indexes.get(key)) is not None:
                 result = erasure.results[index] = cipher.add_missing_digest(erasure.results[index], weights_digest)
-                self._write_batch.save(get_result_key(result), result)
+                self._results.save_changed_result(erasure, result)
 
     def advance_shard(self, shard: Shard, unix_time: float) -> None:
         """Advance the erasures that the sequences in `shard.record` have reached."""
@@ -330,12 +334,12 @@ class ErasureTracker:
                 continue
             if erasure not in original_sums and erasure.record.status.retrained_at is None:
                 original_sums[erasure] = _sum_results(erasure.record.status, erasure.results)
-            self._write_batch.save(get_result_key(erasure.results[position]), None)
-            last_result = erasure.results.pop()
+            dropped_result, last_result = erasure.results[position], erasure.results.pop()
             if position < len(erasure.results):
                 erasure.results[position] = last_result
                 if (erasure_id, last_result.shard_index) in self._restored_indexes:
                     self._restored_indexes[erasure_id, last_result.shard_index] = position
+            self._results.delete_result(erasure, dropped_result)
         for erasure, sums in original_sums.items():
             if _sum_results(erasure.record.status, erasure.results) != sums:
                 self._update_status(erasure, has_partial_counts=True)
@@ -349,6 +353,7 @@ class ErasureTracker:
 
     def finish_iteration(self, version: int) -> None:
         """Start the wait of I6 for the erasures that this iteration enforced. `version` includes its changes."""
+        self._results.finish_iteration(self._shards.catalog.cluster_version)
         if self._newly_enforced:
             for erasure in self._newly_enforced:
                 if erasure.record.status.first_clean_version is None:
@@ -508,8 +513,8 @@ class ErasureTracker:
         for erasure_id in erasure_ids:
             del self.unfinished[erasure_id]
             self.evicted_count += 1
-            for result in self.purged.pop(erasure_id).results:
-                self._write_batch.save(get_result_key(result), None)
+            self._results.delete_results(erasure := self.purged.pop(erasure_id))
+            for result in erasure.results if self._restored_indexes else ():
                 self._restored_indexes.pop((erasure_id, result.shard_index), None)
             self._write_batch.save(get_erasure_key(erasure_id), None)
 

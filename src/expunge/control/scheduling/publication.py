@@ -41,8 +41,8 @@ ANNOUNCEMENT_SEND_SECONDS = 0.02
 # The model of an individual erasure does not wait for any.
 MAX_PREFETCH_SECONDS = 1
 MAX_INDIVIDUAL_PREFETCH_SECONDS = 0.1
-# A model is committed with the results of all its erasures. Once an iteration has changed this many keys, the other
-# models wait for the next one, so that a large backlog does not delay the heartbeat.
+# A model is committed with the results of all its erasures. Once an iteration has this many keys and results, the
+# other models wait for the next one, so that a large backlog does not delay the heartbeat.
 MAX_ITERATION_CHANGES = 30_000
 # A predictor keeps its last prefetch number across leaders, so a term must start above the numbers of earlier ones. A
 # term is a commit number, and nearly every announcement is followed by a commit of its own, so this factor is ample. If
@@ -86,6 +86,8 @@ class ModelPublisher:
         self._group_number = 0
         self._announcement_time = -math.inf
         self._expected_fence_indexes: set[int] = set()
+        # The results of the models that this iteration has published.
+        self._published_result_count = 0
         self.prefetch_number = leader_term * PREFETCH_NUMBERS_PER_COMMIT
 
     def announce_fences(self, shards: Iterable[Shard]) -> None:
@@ -115,6 +117,7 @@ class ModelPublisher:
     def advance_models(self, now: float, unix_time: float) -> None:
         if not (result_count := self._attempts.count_results()):
             return
+        self._published_result_count = 0
         self._publish_models(self._list_overtaken_attempts(), now, unix_time)
         if self._load_seconds > MAX_INDIVIDUAL_PREFETCH_SECONDS and self._is_wave_trained():
             self._publish_complete_wave(now, unix_time)
@@ -203,8 +206,10 @@ class ModelPublisher:
 
     def _publish_models(self, attempts: Iterable[tuple[Attempt, Shard]], now: float, unix_time: float) -> None:
         for attempt, shard in attempts:
-            if attempt.result is None or self._write_batch.count_changes() >= MAX_ITERATION_CHANGES:
+            change_count = self._write_batch.count_changes() + self._published_result_count
+            if attempt.result is None or change_count >= MAX_ITERATION_CHANGES:
                 return
+            self._published_result_count += len(attempt.result.results)
             self._transitions.publish_model(shard, attempt, attempt.result, now, unix_time)
 
     def _announce_models(self, now: float, is_group_deferred: bool) -> bool:

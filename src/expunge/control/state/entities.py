@@ -154,6 +154,8 @@ class Erasure(Struct, eq=False):
     # Its last model is committed, and no predictor has applied that version yet.
     awaits_activation: bool = False
     results: list[ShardResult] = msgspec.field(default_factory=list)
+    # An ordered set of the keys that hold them (`results.py`).
+    result_keys: dict[str, None] = msgspec.field(default_factory=dict)
     # When its current stage on each path started, or infinity if it is not traced (`control/erasure/stages.py`).
     acknowledgment_stage_time: float = math.inf
     retrain_stage_time: float = math.inf
