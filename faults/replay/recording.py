@@ -22,8 +22,8 @@ from expunge import AsyncClient
 from expunge.config import PORTS_PER_NODE
 from expunge.control.quorum.changes import MIN_MEMBER_COUNT
 from expunge.errors import UnavailableError
-from expunge.formats import LedgerEntry
 from expunge.storage.ledger.client import ENTRY_PREFIX
+from expunge.storage.ledger.entry_encoding import decode_entry_value
 from faults.cluster import get_process_label, signal_processes
 from faults.disk_search import DiskSearcher, decode_file
 from faults.history import RECOVERY_TIMEOUT_SECONDS
@@ -334,7 +334,7 @@ class Recording:
         await asyncio.to_thread(self._cluster.stop_node, status.leader_node)
         with contextlib.closing(sqlite3.connect(path)) as connection:
             rows = connection.execute("SELECT value FROM items WHERE key LIKE ?", (f"{ENTRY_PREFIX}%",)).fetchall()
-        entries = [msgspec.msgpack.decode(value, type=LedgerEntry) for (value,) in rows]
+        entries = [decode_entry_value(value) for (value,) in rows]
         for entry in {item.sequence: item for item in sorted(entries, key=lambda item: item.commit_number)}.values():
             erasure_ids = [erasure.id for erasure in entry.erasures]
             self._log.add_event("entry", sequence=entry.sequence, ids=erasure_ids, cutoff_day=entry.cutoff_day)

@@ -56,7 +56,8 @@ SEGMENT_FORMAT = Format(2)
 MANIFEST_FORMAT = Format(3)
 
 # An erasure's caller and reference are appended fields. Receipts have their versions in `privacy/bodies.py`.
-LEDGER_ENTRY_FORMAT = Format(1)
+# Version 2 packs long lists of users, and is written only for entries that have a long list.
+LEDGER_ENTRY_FORMAT = Format(2)
 # Version 2 is compressed, and is written only for large records of erasures.
 LEDGER_ARCHIVE_FORMAT = Format(2)
 

@@ -1,7 +1,7 @@
 """Times a wave's admission: ten concurrent lists of 50,000 ids go through real gateways to a quorum of five.
 
-It takes the options of `benchmarks/fleet.py`, whose stand-ins play the other nodes, and runs the checkout in the working
-directory. Times are milliseconds from the client's first send. `jobs_sent` is the first commit with jobs that cover the
+It takes the options of `benchmarks/fleet.py`, whose stand-ins play the other nodes, and runs the checkout in the
+working directory. Times are milliseconds from the first send. `jobs_sent` is the first commit with jobs that cover the
 whole wave. A single erasure follows the lists by 0 to 0.3 s, and `single_queued` is its time until the reply 202.
 """
 

@@ -6,7 +6,7 @@ from collections.abc import Iterable
 from msgspec import msgpack
 
 from expunge.errors import InvalidInputError
-from expunge.formats import EPOCH_SHIFT, ErasureDetails, LedgerEntry, LedgerHead
+from expunge.formats import EPOCH_SHIFT, ErasureDetails, LedgerHead
 from expunge.recovery.evidence import ArchiveContents, Evidence, LedgerContents
 from expunge.recovery.plan import RecoveryPlan
 from expunge.storage.archive.ledger_archive import ARCHIVE_KEY, ArchiveRecord, LedgerArchive
@@ -22,6 +22,7 @@ from expunge.storage.ledger.client import (
     get_revocation_epoch,
     paginate_erasures,
 )
+from expunge.storage.ledger.entry_encoding import decode_entry_value
 from expunge.storage.ledger.protocol import VERSION_PREFIX, LedgerItem, create_item, paginate_items
 from expunge.storage.objects.interface import compute_digest
 
@@ -70,7 +71,7 @@ class LedgerCopies:
         """Decode `items`, which are in key order, into `contents`."""
         for item in items:
             if item.key.startswith(ENTRY_PREFIX):
-                entry = msgpack.decode(item.value, type=LedgerEntry)
+                entry = decode_entry_value(item.value)
                 if entry.key_fingerprint != self._key_fingerprint:
                     raise InvalidInputError(f"the ledger was written with another tombstone_key: {entry.sequence=}")
                 head = LedgerHead(entry.sequence, compute_digest(item.value))

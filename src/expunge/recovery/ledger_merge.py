@@ -9,12 +9,12 @@ its sequences, and the erasures of all other entries are appended to it in new e
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 
-import msgspec
 from blake3 import blake3
 from msgspec.structs import replace
 
 from expunge.errors import InvariantError
 from expunge.formats import LedgerEntry, LedgerHead, find_cutoff_day
+from expunge.storage.ledger.entry_encoding import encode_entry_value
 
 
 @dataclass(frozen=True)
@@ -100,7 +100,7 @@ def is_chain_complete(entries: Mapping[LedgerHead, LedgerEntry], head: LedgerHea
 
 def compute_head(entry: LedgerEntry) -> LedgerHead:
     """Return the head of an entry that this build writes."""
-    return LedgerHead(entry.sequence, blake3(msgspec.msgpack.encode(entry)).digest())
+    return LedgerHead(entry.sequence, blake3(encode_entry_value(entry)).digest())
 
 
 def _find_descendants(entries: Mapping[LedgerHead, LedgerEntry], root: LedgerHead) -> set[LedgerHead]:

@@ -14,6 +14,7 @@ from expunge.errors import InvalidInputError
 from expunge.formats import LedgerEntry, LedgerHead
 from expunge.recovery.ledger_merge import find_missing_sequence
 from expunge.storage.ledger.client import ENTRY_PREFIX, LATE_ERASURE_PREFIX, WATERMARK_KEY, get_entry_head
+from expunge.storage.ledger.entry_encoding import decode_entry_value
 from expunge.storage.ledger.protocol import LedgerItem, create_item
 from expunge.storage.objects.interface import compute_digest
 
@@ -33,7 +34,7 @@ class LedgerCut:
                 raise InvalidInputError(f"the backup is damaged: the ledger item {item.key} fails its checksum")
             if not item.key.startswith(ENTRY_PREFIX):
                 continue
-            entry = msgpack.decode(item.value, type=LedgerEntry)
+            entry = decode_entry_value(item.value)
             if entry.key_fingerprint != key_fingerprint:
                 raise InvalidInputError(f"the ledger was written with another tombstone_key: {entry.sequence=}")
             # The items are in key order, which is the order of the sequences.

@@ -20,6 +20,7 @@ from expunge.control.erasure.tracker import MAX_INDIVIDUAL_ID_COUNT
 from expunge.control.events import AppendEntry, Caller, Command, FinishedErasuresRead, ReadFinishedErasures, SendReply
 from expunge.control.machine import ControlMachine
 from expunge.control.state.entities import Erasure
+from expunge.data.tombstones.packing import USER_LIST_CLUSTER_VERSION, is_long_list
 from expunge.errors import CatalogChangedError, OverloadedError
 from expunge.format_versions import LEDGER_ENTRY_FORMAT
 from expunge.formats import TOMBSTONE_BYTES, ErasureStatus, LedgerEntry, LedgerErasure, LedgerHead
@@ -294,8 +295,10 @@ class ErasureAdmission:
 
     def _create_entry(self, erasures: list[LedgerErasure]) -> LedgerEntry:
         parent = self._machine.header.ledger_head
+        may_pack = self._machine.shards.catalog.cluster_version >= USER_LIST_CLUSTER_VERSION
+        is_packed = may_pack and any(is_long_list(erasure.tombstones) for erasure in erasures)
         return LedgerEntry(
-            LEDGER_ENTRY_FORMAT.version,
+            LEDGER_ENTRY_FORMAT.version if is_packed else LEDGER_ENTRY_FORMAT.oldest_version,
             parent.sequence + 1,
             parent.digest,
             self._commit_number,

@@ -35,7 +35,7 @@ from expunge.storage.archive.search import (
     find_marked_archive,
     relocate_record,
 )
-from expunge.storage.ledger.client import Ledger, create_entry_item, decode_entry, get_parent_head
+from expunge.storage.ledger.client import Ledger, decode_entry, get_parent_head
 from expunge.storage.ledger.protocol import LedgerItem, create_item
 from expunge.storage.metadata.commit_log import LeadershipLostError
 
@@ -303,7 +303,7 @@ class ArchiveSession:
 
     async def _append_entries(self, archive: LedgerArchive, command: events.AppendToArchive) -> None:
         entries = [entry for entry in command.recent_entries if entry.sequence > archive.head.sequence]
-        items = [create_entry_item(entry) for entry in entries]
+        items = list(map(self.client.ledger.take_entry_item, entries))
         await backfill_archive(self.client.ledger, archive, get_parent_head(items[0]) if items else command.head)
         if items:
             # An acknowledgment waits for both, so they run in parallel.

@@ -66,6 +66,8 @@ _MIN_COMPACTED_FILE_COUNT = 8
 _DECODED_BYTES_PER_SECOND = 20 * 1024**2
 _MAX_MERGED_FILE_BYTES = 128 * 1024
 _COMPACTED_FILE_BYTES = 512 * 1024
+# A wave's entry is written while the leader starts its first jobs.
+_MIN_THREAD_BYTES = 1024**2
 # `retrained` waits for the write of a wave's records, which have a result for each request and shard.
 _MIN_COMPRESSED_BYTES = 1024**2
 _PLAIN_VERSION, _COMPRESSED_VERSION = 1, 2
@@ -354,7 +356,9 @@ class LedgerArchive:
         first_sequence, head = get_entry_head(items[0]).sequence, get_entry_head(items[-1])
         name = f"{first_sequence:012d}_{head.sequence:012d}_{head.digest.hex()}_{version}"
         directory = self._get_directory("entries", get_block_index(head.sequence))
-        await self._files.write_file(f"{directory}/{name}", _encode_file(items))
+        is_large = sum(len(item.value) for item in items) >= _MIN_THREAD_BYTES
+        data = await asyncio.to_thread(_encode_file, items) if is_large else _encode_file(items)
+        await self._files.write_file(f"{directory}/{name}", data)
 
     async def delete_files(self, keys: Iterable[str]) -> None:
         """A superseded file costs only space, and a bucket's policy may forbid deletions, so a failure is ignored."""

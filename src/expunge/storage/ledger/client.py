@@ -27,6 +27,7 @@ from expunge.formats import (
     VersionHistory,
 )
 from expunge.protocol import Request
+from expunge.storage.ledger.entry_encoding import decode_entry_value, decode_parent_head, encode_entry_value
 from expunge.storage.ledger.protocol import (
     MAX_PAGE_BYTES,
     MAX_PAGE_ITEMS,
@@ -99,12 +100,12 @@ def select_ancestors(items: Iterable[LedgerItem], head: LedgerHead) -> list[Ledg
 
 
 def create_entry_item(entry: LedgerEntry) -> LedgerItem:
-    value = msgpack.encode(entry)
+    value = encode_entry_value(entry)
     return create_item(_get_entry_key(LedgerHead(entry.sequence, compute_digest(value))), 0, value)
 
 
 def decode_entry(item: LedgerItem) -> LedgerEntry:
-    return msgpack.decode(item.value, type=LedgerEntry)
+    return decode_entry_value(item.value)
 
 
 def decode_ancestors(items: Iterable[LedgerItem], head: LedgerHead) -> list[LedgerEntry]:
@@ -123,7 +124,7 @@ def get_entry_head(item: LedgerItem) -> LedgerHead:
 
 
 def get_parent_head(item: LedgerItem) -> LedgerHead:
-    return decode_entry(item).parent_head
+    return decode_parent_head(item.value)
 
 
 def _get_erasure_key(erasure_id: str) -> str:
@@ -210,12 +211,22 @@ class Ledger:
         # The node that last returned entries.
         self._preferred_node = random.choice(self._view.get_quorum().members)
         self._background_writes: set[asyncio.Task[Any]] = set()
+        self._last_large_entry: tuple[LedgerEntry, LedgerItem] | None = None
 
     async def append_entry(self, entry: LedgerEntry) -> LedgerHead:
         """Make `entry` durable on a majority, and return the head that names it."""
         item = create_entry_item(entry)
+        if len(item.value) > MAX_SMALL_ENTRY_BYTES:
+            self._last_large_entry = entry, item
         await self.merge_items([item])
         return get_entry_head(item)
+
+    def take_entry_item(self, entry: LedgerEntry) -> LedgerItem:
+        """Like `create_entry_item`, but reuse and forget the item of the last large append."""
+        if self._last_large_entry is None or self._last_large_entry[0] is not entry:
+            return create_entry_item(entry)
+        (_, item), self._last_large_entry = self._last_large_entry, None
+        return item
 
     async def has_entry(self, head: LedgerHead) -> bool:
         """Ask a majority for the entry. For a committed one, False proves that the ledger has lost writes."""
