@@ -545,6 +545,10 @@ class SubmitErasures(Request[list[ErasureStatus]], frozen=True):
     routed_ensemble_ids: tuple[int, ...] = (0,)
 
 
+class SubmitUserLists(SubmitErasures, frozen=True):
+    """The `tombstones` of each erasure are packed, and are being sent to the ledger nodes too (`StageUserList`)."""
+
+
 class GetErasures(Request[list[ErasureStatus]], frozen=True):
     """Return the statuses of the unfinished erasures among `ids`, or of all. Finished ones are in the ledger."""
 

@@ -4,8 +4,10 @@ Only messages and stored ledger entries have this form (journal/decisions/one-ap
 """
 
 import numpy as np
+from msgspec.structs import astuple, replace
 
 from expunge.formats import TOMBSTONE_BYTES
+from expunge.protocol import SubmitErasures, SubmitUserLists
 
 # From this cluster version on, a long list is announced, packed and staged.
 USER_LIST_CLUSTER_VERSION = 2
@@ -29,3 +31,8 @@ def unpack_tombstones(user_hashes: bytes) -> bytes:
     hashes = np.zeros(2 * len(user_hashes) // _HASH_TYPE.itemsize, _HASH_TYPE)
     hashes[::2] = np.frombuffer(user_hashes, _HASH_TYPE)
     return hashes.tobytes()
+
+
+def unpack_user_lists(request: SubmitUserLists) -> SubmitErasures:
+    erasures = [replace(erasure, tombstones=unpack_tombstones(erasure.tombstones)) for erasure in request.erasures]
+    return replace(SubmitErasures(*astuple(request)), erasures=erasures)

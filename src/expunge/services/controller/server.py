@@ -18,6 +18,7 @@ from expunge.config import ProcessSettings
 from expunge.control.leader.poll_batches import PollPredictors, PollTrainers
 from expunge.control.leader.report_batches import ReportJobs
 from expunge.control.leader.term import MAX_COMMIT_SECONDS
+from expunge.data.tombstones.packing import unpack_user_lists
 from expunge.errors import ClusterReplacedError, ExpungeError, NotLeaderError, RolledBackError, UnavailableError
 from expunge.models.bases import get_base_source
 from expunge.services.clock import follow_hardware_clock
@@ -291,6 +292,7 @@ async def run_controller(settings: ProcessSettings, stop: asyncio.Event) -> None
         for request_type in protocol.Request.__subclasses__()
         if request_type.__module__ == protocol.__name__
     }
+    handlers[protocol.SubmitUserLists] = lambda request: controller.handle_request(unpack_user_lists(request))
     handlers[protocol.ProbeLeader] = controller.answer_probe
     handlers |= dict.fromkeys((PollTrainers, PollPredictors, ReportJobs, GetStatusSummary), controller.handle_request)
     handlers[protocol.PollGrantor] = controller.answer_grantor

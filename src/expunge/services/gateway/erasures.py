@@ -11,15 +11,18 @@ from typing import Any
 from msgspec.structs import replace
 
 from expunge.catalog import Catalog
+from expunge.data.tombstones.packing import MIN_PACKED_ID_COUNT, USER_LIST_CLUSTER_VERSION, pack_tombstones
 from expunge.errors import CatalogChangedError, ClusterReplacedError, NotFoundError, OverloadedError, UnavailableError
 from expunge.formats import ERASURE_ID_BYTES, ERASURE_STATES, ErasureState, ErasureStatus
-from expunge.protocol import GetErasures, SubmitErasures
+from expunge.protocol import GetErasures, SubmitErasures, SubmitUserLists
 from expunge.services.gateway.admission_window import AdmissionWindow
 from expunge.services.gateway.connection_limits import get_connection_limits
 from expunge.services.gateway.context import GatewayContext
 from expunge.services.gateway.erasure_feed import ErasureFeed
 from expunge.services.gateway.erasure_requests import ErasureTargets, create_requests
 from expunge.services.gateway.grouping import GroupQueue
+from expunge.storage.ledger.protocol import StageUserList
+from expunge.transport.quorum import discard_peer_error
 
 GROUP_ID_COUNT = 100_000
 MAX_QUEUED_IDS = 2_000_000
@@ -60,6 +63,9 @@ class ErasureService:
         self._leader_contact_time = float("-inf")
         self._window = AdmissionWindow()
         self.submissions = GroupQueue(self._submit_group, GROUP_ID_COUNT, MAX_QUEUED_IDS, MAX_SUBMITTED_GROUPS)
+        # Each long list is a group of its own, so that no other erasure waits for it here or in the leader's queue.
+        self.list_submissions = GroupQueue(self._submit_group, 1, MAX_QUEUED_IDS, MAX_SUBMITTED_GROUPS)
+        self._background_calls: set[asyncio.Task[None]] = set()
         self.lookups = GroupQueue(self._look_up_group, 1000, MAX_QUEUED_LOOKUPS)
 
     def has_leader(self) -> bool:
@@ -75,7 +81,9 @@ class ErasureService:
             timeout_seconds = 0
         with self._create_waiter("acknowledged", may_wait=timeout_seconds != 0) as waiter:
             with self._window.track_request(len(self._context.nodes)):
-                await self.submissions.submit_item((targets, waiter), len(targets.user_ids))
+                id_count = len(targets.user_ids)
+                queue = self.submissions if id_count < MIN_PACKED_ID_COUNT else self.list_submissions
+                await queue.submit_item((targets, waiter), id_count)
             return await self._wait_for_state(waiter, timeout_seconds, wait_for_disconnect)
 
     async def get_status(
@@ -184,10 +192,17 @@ class ErasureService:
         for request, (_, waiter) in zip(requests, group, strict=True):
             self._register_waiter(waiter, request.id)
 
+        request_type = SubmitErasures
+        may_pack = catalog.cluster_version >= USER_LIST_CLUSTER_VERSION and len(requests) == 1
+        if may_pack and (user_hashes := pack_tombstones(requests[0].tombstones)):
+            request_type, requests = SubmitUserLists, [replace(requests[0], tombstones=user_hashes)]
+            staged_list = StageUserList(requests[0].id, requests[0].shard_indexes, user_hashes)
+            self._start_background_call(context.ledger.stage_user_list(staged_list))
+
         def create_submission() -> SubmitErasures:
             # P6 counts from the first receipt, so the time spent in finding a leader counts too.
             now, items = time.monotonic(), zip(requests, group, strict=True)
-            return SubmitErasures(
+            return request_type(
                 [replace(request, waited_seconds=now - targets.received_time) for request, (targets, _) in items],
                 sent_at=time.time(),
                 routed_ensemble_ids=tuple(ensemble.id for ensemble in catalog.ensembles),
@@ -195,6 +210,13 @@ class ErasureService:
 
         self._publish_statuses(await context.leader.call_with_factory(create_submission, SUBMIT_TIMEOUT_SECONDS))
         return [None] * len(group)
+
+    def _start_background_call(self, call: Coroutine[Any, Any, None]) -> None:
+        """No erasure depends on `call`, which has a timeout."""
+        task = asyncio.create_task(call)
+        self._background_calls.add(task)
+        task.add_done_callback(self._background_calls.discard)
+        task.add_done_callback(discard_peer_error)
 
     async def _look_up_group(self, erasure_ids: list[str]) -> list[None]:
         self._publish_statuses(await self.fetch_statuses(erasure_ids))

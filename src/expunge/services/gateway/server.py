@@ -69,6 +69,7 @@ async def run_gateway(settings: ProcessSettings, stop: asyncio.Event) -> None:
             tasks.create_task(monitoring.node_readiness.follow_node()),
             tasks.create_task(routes.erasures.follow_changes()),
             tasks.create_task(routes.erasures.submissions.process_groups()),
+            tasks.create_task(routes.erasures.list_submissions.process_groups()),
             tasks.create_task(routes.erasures.lookups.process_groups()),
             tasks.create_task(routes.damaged_ids.scan.run_scans()),
             tasks.create_task(routes.ingestor.process_queues()),

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from expunge.errors import UnavailableError
 from expunge.formats import TOMBSTONE_BYTES, LedgerEntry, LedgerHead
-from expunge.storage.ledger.client import decode_ancestors, get_parent_head
+from expunge.storage.ledger.client import decode_ancestors, decode_entry, get_entry_head, get_parent_head
 from expunge.storage.ledger.protocol import LedgerItem, ReadEntries, SelectedEntries, SelectTombstones, VerifyEntries
 
 # Reading, verifying and encrypting at this rate takes about half of the event loop.
@@ -109,6 +109,11 @@ class EntryReads:
                 entries.append(selected)
             entry.use_time, head = now, entry.parent
         return SelectedEntries(head, entries[::-1])
+
+    def add_entry(self, item: LedgerItem) -> None:
+        """Index an entry that this node has stored."""
+        if (head := get_entry_head(item)) not in self._entries:
+            self._entries[head] = IndexedEntry(decode_entry(item))
 
     def drop_old_entries(self) -> None:
         oldest_time = time.monotonic() - ENTRY_RETENTION_SECONDS

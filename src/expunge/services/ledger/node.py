@@ -23,6 +23,7 @@ from expunge.protocol import Request
 from expunge.services.ledger.database import DamagedLedgerError, LedgerDatabase, translate_errors
 from expunge.services.ledger.entry_reads import EntryReads
 from expunge.services.ledger.snapshot import SnapshotSource, download_snapshot
+from expunge.services.ledger.staging import StagedLists
 from expunge.services.readiness import Readiness
 from expunge.storage.ledger.client import ENTRY_PREFIX, LOST_MAJORITY_KEY, MIN_RECOVERY_SECONDS, WATERMARK_KEY
 from expunge.storage.ledger.protocol import (
@@ -41,9 +42,11 @@ from expunge.storage.ledger.protocol import (
     ReadItems,
     ReadSnapshot,
     SelectTombstones,
+    StageUserList,
     VerifyEntries,
     WriteItems,
     WriteLargeItem,
+    WriteStagedEntry,
     create_item,
 )
 from expunge.storage.quorum_view import QuorumView
@@ -52,10 +55,15 @@ from expunge.transport.rpc import Handler, RpcPool
 logger = logging.getLogger(__name__)
 
 Result = TypeVar("Result")
+_ClientRequest = (
+    WriteItems | WriteLargeItem | WriteStagedEntry | ListMissingKeys | ReadItems | ReadItemRange | ReadEntries
+)
 
 _PEER_TIMEOUT_SECONDS = 5
 _MERGE_INTERVAL_SECONDS = 0.5
 _ENTRY_COPY_DELAY_SECONDS = 0.5
+# The reply to a write is sent in this time.
+_INDEXING_DELAY_SECONDS = 0.002
 _CATCH_UP_INTERVAL_SECONDS = 0.05
 # Even a trusted disk waits this long for every peer before it accepts a majority.
 _CATCH_UP_GRACE_SECONDS = 0.5
@@ -81,6 +89,7 @@ class LedgerNode:
         self._database = LedgerDatabase(directory, tombstone_key)
         self._snapshots = SnapshotSource(self._database)
         self._entry_reads = EntryReads(lambda read: self._answer_client(read, self._database.read_entries, read))
+        self._staged_lists = StagedLists()
         self._pool = pool
         self._name = name
         self._view = view
@@ -97,6 +106,8 @@ class LedgerNode:
             WriteLargeItem: lambda request: self._answer_client(
                 request, self._write_intact_items, [request.decompress_item()]
             ),
+            StageUserList: self._staged_lists.add_list,
+            WriteStagedEntry: self._write_staged_entry,
             ListMissingKeys: lambda request: self._answer_client(request, database.find_missing_keys, request.headers),
             VerifyEntries: self._entry_reads.verify_entries,
             ReadItems: lambda request: self._answer_client(request, database.read_items, request.keys),
@@ -139,6 +150,7 @@ class LedgerNode:
                 self._call_database(self._database.scrub_rows)
                 self._call_database(self._snapshots.close_expired_snapshot)
                 self._entry_reads.drop_old_entries()
+                self._staged_lists.drop_old_lists()
                 await asyncio.sleep(_MERGE_INTERVAL_SECONDS)
             raise self._damage
 
@@ -281,9 +293,17 @@ class LedgerNode:
         names = (peer.name for peer, page in pages if page.is_caught_up and page.quorum_generation >= generation)
         return LedgerReport(generation, frozenset(names))
 
+    async def _write_staged_entry(self, request: WriteStagedEntry) -> bool:
+        if (item := await self._staged_lists.build_item(request)) is None:
+            return False
+        await self._answer_client(request, self._write_intact_items, [item])
+        # The wave's first jobs ask for their tombstones after the leader's commit, which this overlaps.
+        asyncio.get_running_loop().call_later(_INDEXING_DELAY_SECONDS, self._entry_reads.add_entry, item)
+        return True
+
     async def _answer_client(
         self,
-        request: WriteItems | WriteLargeItem | ListMissingKeys | ReadItems | ReadItemRange | ReadEntries,
+        request: _ClientRequest,
         function: Callable[[Any], Result],
         argument: object,
     ) -> Result:

@@ -7,7 +7,7 @@ verified by their hash chain, so one node is enough to read them.
 import asyncio
 import functools
 import random
-from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Iterator, Sequence
+from collections.abc import AsyncIterator, Callable, Container, Coroutine, Iterable, Iterator, Sequence
 from typing import Any, Literal, NamedTuple, TypeVar
 
 from msgspec import msgpack
@@ -27,7 +27,12 @@ from expunge.formats import (
     VersionHistory,
 )
 from expunge.protocol import Request
-from expunge.storage.ledger.entry_encoding import decode_entry_value, decode_parent_head, encode_entry_value
+from expunge.storage.ledger.entry_encoding import (
+    decode_entry_value,
+    decode_parent_head,
+    encode_entry_value,
+    pack_erasures,
+)
 from expunge.storage.ledger.protocol import (
     MAX_PAGE_BYTES,
     MAX_PAGE_ITEMS,
@@ -40,9 +45,10 @@ from expunge.storage.ledger.protocol import (
     ReadItems,
     SelectedEntries,
     SelectTombstones,
+    StageUserList,
     VerifyEntries,
     WriteItems,
-    WriteLargeItem,
+    WriteStagedEntry,
     create_item,
     create_large_write,
     get_prefix_end,
@@ -99,8 +105,16 @@ def select_ancestors(items: Iterable[LedgerItem], head: LedgerHead) -> list[Ledg
     return ancestors
 
 
-def create_entry_item(entry: LedgerEntry) -> LedgerItem:
-    value = encode_entry_value(entry)
+def _create_staged_write(entry: LedgerEntry, item: LedgerItem, packed_ids: Container[str]) -> WriteStagedEntry:
+    erasures = [
+        replace(erasure, tombstones=b"", shard_indexes=b"") if erasure.id in packed_ids else erasure
+        for erasure in entry.erasures
+    ]
+    return WriteStagedEntry(item.get_header(), replace(entry, erasures=erasures))
+
+
+def create_entry_item(entry: LedgerEntry, user_hashes: dict[str, bytes] | None = None) -> LedgerItem:
+    value = encode_entry_value(entry, user_hashes)
     return create_item(_get_entry_key(LedgerHead(entry.sequence, compute_digest(value))), 0, value)
 
 
@@ -200,6 +214,9 @@ class _MemberConnection(NamedTuple):
             raise
 
 
+_NodeWrite = Callable[[_MemberConnection], Coroutine[Any, Any, None]]
+
+
 class Ledger:
     """Every method raises UnavailableError if too few nodes answer. A write may then have landed; a retry is safe."""
 
@@ -215,10 +232,14 @@ class Ledger:
 
     async def append_entry(self, entry: LedgerEntry) -> LedgerHead:
         """Make `entry` durable on a majority, and return the head that names it."""
-        item = create_entry_item(entry)
+        user_hashes = pack_erasures(entry)
+        item = create_entry_item(entry, user_hashes)
         if len(item.value) > MAX_SMALL_ENTRY_BYTES:
             self._last_large_entry = entry, item
-        await self.merge_items([item])
+        if user_hashes:
+            await self._write_large_item(item, _create_staged_write(entry, item, user_hashes))
+        else:
+            await self.merge_items([item])
         return get_entry_head(item)
 
     def take_entry_item(self, entry: LedgerEntry) -> LedgerItem:
@@ -303,28 +324,41 @@ class Ledger:
             start = last_key + " "  # The lowest printable successor.
 
     async def merge_items(self, items: list[LedgerItem]) -> None:
-        """Make `items` durable on a majority.
-
-        During a slow write, a node can confirm, lose its disk, and catch up from peers that have not received the write
-        yet. Its confirmation then counts for a copy that does not exist, so a slow write is repeated once. One lost
-        disk affects only one of the two rounds.
-        """
-        loop = asyncio.get_running_loop()
-        request: WriteItems | WriteLargeItem = WriteItems(items)
+        """Make `items` durable on a majority."""
         if len(items) == 1 and len(items[0].value) > MAX_SMALL_ENTRY_BYTES:
-            request = await asyncio.to_thread(create_large_write, items[0])
+            await self._write_large_item(items[0])
+        else:
+            await self._write_majority(functools.partial(_MemberConnection.call, request=WriteItems(items)))
+
+    async def _write_large_item(self, item: LedgerItem, staged_write: WriteStagedEntry | None = None) -> None:
+        """A node gets the value unless it can build it from `staged_write`, or has it from the first round."""
+        start_compression = functools.cache(lambda: asyncio.create_task(asyncio.to_thread(create_large_write, item)))
+
+        async def write_node(member: _MemberConnection) -> None:
+            if staged_write is None or not await member.call(staged_write):
+                await member.call(await asyncio.shield(start_compression()))
 
         async def repeat_write(member: _MemberConnection) -> None:
-            if isinstance(request, WriteLargeItem):
-                missing_keys = await member.call(ListMissingKeys([request.header]))
-                if not missing_keys:
-                    return
-            await member.call(request)
+            if await member.call(ListMissingKeys([item.get_header()])):
+                await write_node(member)
 
+        await self._write_majority(write_node, repeat_write)
+
+    async def _write_majority(self, write_node: _NodeWrite, repeat_write: _NodeWrite | None = None) -> None:
+        """During a slow write, a node can confirm, lose its disk, and catch up from peers that lack the write yet.
+
+        Its confirmation then counts for a copy that does not exist, so a slow write is repeated once. One lost disk
+        affects only one of the two rounds.
+        """
+        loop = asyncio.get_running_loop()
         start_time = loop.time()
-        await self._call_members(lambda member: member.call(request), "majority", self._track_background_write)
+        await self._call_members(write_node, "majority", self._track_background_write)
         if loop.time() - start_time >= MIN_RECOVERY_SECONDS:
-            await self._call_members(repeat_write, "majority", self._track_background_write)
+            await self._call_members(repeat_write or write_node, "majority", self._track_background_write)
+
+    async def stage_user_list(self, request: StageUserList) -> None:
+        """Send `request` to every node. A failure only makes the leader send the whole entry to that node."""
+        await self._pool.call_nodes(self._view.get_quorum().members, "ledger", request, _TIMEOUT_SECONDS)
 
     async def verify_ancestors(self, after_sequence: int, head: LedgerHead) -> LedgerHead:
         """Like `read_ancestors`, but return only the parent of the page's oldest entry."""

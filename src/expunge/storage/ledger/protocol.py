@@ -42,6 +42,9 @@ class LedgerItem(Message, frozen=True):
     def get_precedence(self) -> tuple[int, bytes]:
         return self.rank, self.checksum
 
+    def get_header(self) -> "ItemHeader":
+        return ItemHeader(self.key, self.rank, self.checksum)
+
     def is_intact(self) -> bool:
         return self.checksum == compute_checksum(self.key, self.rank, self.value)
 
@@ -84,7 +87,7 @@ class ItemHeader(Message, frozen=True):
 
 
 class WriteLargeItem(BulkRequest[None], frozen=True):
-    """Like WriteItems. Half of a wave's entry is zeros, so the value is compressed."""
+    """Like WriteItems. Half of an entry of format version 1 can be zeros, so the value is compressed."""
 
     header: ItemHeader
     size: int
@@ -102,7 +105,24 @@ def create_large_write(item: LedgerItem) -> WriteLargeItem:
     import pyarrow as pa  # Most commands that read the ledger need no Arrow.
 
     data = memoryview(pa.compress(item.value, _CODEC)).cast("B")
-    return WriteLargeItem(ItemHeader(item.key, item.rank, item.checksum), len(item.value), None, data)
+    return WriteLargeItem(item.get_header(), len(item.value), None, data)
+
+
+class StageUserList(BulkRequest[None], frozen=True):
+    """Keep the packed tombstones of an erasure in memory for a while, for a WriteStagedEntry."""
+
+    erasure_id: str
+    shard_indexes: bytes
+    user_hashes: bytes
+
+
+class WriteStagedEntry(BulkRequest[bool], frozen=True):
+    """Like WriteItems for one entry. Returns False, and writes nothing, if the node lacks one of its lists."""
+
+    header: ItemHeader
+    # The erasures that are stored packed have neither `tombstones` nor `shard_indexes`.
+    entry: LedgerEntry
+    quorum_generation: int | None = None
 
 
 class ListMissingKeys(BulkRequest[list[str]], frozen=True):
