@@ -543,6 +543,13 @@ class SubmitErasures(Request[list[ErasureStatus]], frozen=True):
     sent_at: float | None = None
     # The ensembles that the erasures were routed for. If one is missing, the leader raises CatalogChangedError.
     routed_ensemble_ids: tuple[int, ...] = (0,)
+    announcement_ids: tuple[int, ...] = ()
+
+
+class AnnounceErasure(Request[None], frozen=True):
+    """The gateway is receiving a long list. Other lists briefly wait for it, so that they share one ledger entry."""
+
+    announcement_id: int
 
 
 class SubmitUserLists(SubmitErasures, frozen=True):

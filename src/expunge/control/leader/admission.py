@@ -7,13 +7,17 @@ One group of submissions is in progress at a time, and passes these steps in ord
 4. Only now may the next entry name this one as its parent. The submissions are answered once a majority of the
    grantors has that commit, and so the countdown of their deadline (P6).
 
+Gateways announce long lists before they parse them. An announced list waits for the other announced ones, so that the
+concurrent parts of a wave share one entry (journal/decisions/one-append.md).
+
 A new retention cutoff joins the next entry. If no submission is waiting, it gets a group without any.
 """
 
 import itertools
+import math
 from collections import deque
 from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from expunge.catalog import Routes
 from expunge.control.erasure.tracker import MAX_INDIVIDUAL_ID_COUNT
@@ -36,6 +40,10 @@ MAX_UNFINISHED_ERASURES = 500_000
 MAX_OPEN_LOOKUPS = 16
 # The fences of steady erasures wait for the next version in any case.
 MAX_STEADY_LOOKUPS = 1
+# A list waits this long at most for others, which is about the time of a second entry.
+MAX_LIST_WAIT_SECONDS = 0.3
+# After this time an announced list counts as refused or lost.
+ANNOUNCEMENT_TIMEOUT_SECONDS = 1
 
 
 @dataclass(slots=True)
@@ -47,6 +55,8 @@ class _Lookup:
     evicted_count: int
     # None until the ledger has answered.
     statuses: dict[str, ErasureStatus] | None = None
+    # The announcements that end with the ledger's answer.
+    announcement_ids: list[int] = field(default_factory=list)
 
 
 @dataclass(frozen=True, slots=True)
@@ -59,6 +69,8 @@ class _Submission:
     # By erasure id. The ledger never gets them.
     routes: dict[str, Routes]
     arrived_at: float
+    # Until this time it waits for the announced lists.
+    wait_end_time: float
 
 
 @dataclass(slots=True)
@@ -96,6 +108,8 @@ class ErasureAdmission:
         self._open_lookups: dict[int, _Lookup] = {}
         # The lookups that wait until fewer are open, each with its ids.
         self._unsent_lookups: deque[tuple[_Lookup, list[str]]] = deque()
+        # By id, the expiry times of the announced lists that are not ready for an entry, earliest first.
+        self._announcements: dict[int, float] = {}
         # New erasures in this term. A repeated request does not count.
         self.admitted_count = 0
 
@@ -109,7 +123,10 @@ class ErasureAdmission:
         submissions = itertools.chain(*(group.submissions for group in groups), *self._queues)
         return [submission.caller for submission in submissions]
 
-    def submit_erasures(self, request: SubmitErasures, caller: Caller, unix_time: float) -> None:
+    def record_announcement(self, announcement_id: int, now: float) -> None:
+        self._announcements.setdefault(announcement_id, now + ANNOUNCEMENT_TIMEOUT_SECONDS)
+
+    def submit_erasures(self, request: SubmitErasures, caller: Caller, now: float, unix_time: float) -> None:
         """Queue `request`, or raise ExpungeError. P1 allows a refusal only here, before anything is durable."""
         if self._machine.shards.by_ensemble.keys() - request.routed_ensemble_ids:
             raise CatalogChangedError(f"an ensemble is missing from {request.routed_ensemble_ids=}")
@@ -135,7 +152,9 @@ class ErasureAdmission:
         routes = {item.id: item.routes for item in request.erasures if item.routes}
         lookup = self._start_lookup(erasures)
         queue = self._small_queue if tombstone_count <= MAX_INDIVIDUAL_ID_COUNT else self._large_queue
-        queue.append(_Submission(caller, erasures, tombstone_count, lookup, routes, unix_time))
+        lookup.announcement_ids += request.announcement_ids
+        wait_end_time = now + MAX_LIST_WAIT_SECONDS if request.announcement_ids else -math.inf
+        queue.append(_Submission(caller, erasures, tombstone_count, lookup, routes, unix_time, wait_end_time))
         self._machine.queued_id_count += tombstone_count
         self._queued_tombstone_count += tombstone_count
         self._has_new_submission = self._are_erasures_individual()
@@ -162,6 +181,8 @@ class ErasureAdmission:
     def handle_lookup(self, event: FinishedErasuresRead) -> None:
         lookup = self._open_lookups.pop(event.lookup_id)
         lookup.statuses = {erasure_id: details.status for erasure_id, details in event.erasures.items()}
+        for announcement_id in lookup.announcement_ids:
+            self._announcements.pop(announcement_id, None)
         self._send_lookups()
         if self._group is None:
             self._start_group()
@@ -201,11 +222,13 @@ class ErasureAdmission:
 
     def handle_commit(self, commit_number: int) -> None:
         self._commit_number = commit_number
+        if self._announcements:
+            self._announcements = {key: time for key, time in self._announcements.items() if time > self._machine.now}
         if self._group is not None and self._group.is_committing:
             self._machine.grantors.announce_commit()
             self._admitted_groups.append((commit_number, self._group))
             self._finish_group()
-        elif self._group is None and self._find_unrecorded_cutoff():
+        elif self._group is None:
             self._start_group()
 
     def answer_admitted_groups(self) -> None:
@@ -247,6 +270,8 @@ class ErasureAdmission:
         for queue in self._queues:
             tombstone_count = erasure_count = 0
             while queue and queue[0].lookup.statuses is not None:
+                if not erasure_count and self._awaits_lists(queue):
+                    break
                 is_full = tombstone_count + queue[0].tombstone_count > MAX_ENTRY_TOMBSTONES
                 if erasure_count and (is_full or erasure_count >= MAX_ENTRY_ERASURES):
                     break
@@ -254,6 +279,12 @@ class ErasureAdmission:
                 tombstone_count += submissions[-1].tombstone_count
                 erasure_count += len(submissions[-1].erasures)
         return submissions
+
+    def _awaits_lists(self, queue: deque[_Submission]) -> bool:
+        """Return whether the first submission of `queue` waits for announced lists that may fit into its entry."""
+        if not self._announcements or queue is self._small_queue or self._machine.now >= queue[0].wait_end_time:
+            return False
+        return sum(submission.tombstone_count for submission in queue) <= MAX_ENTRY_TOMBSTONES
 
     def _start_group(self) -> None:
         """Step 1.

@@ -276,10 +276,13 @@ class Leader:
             self._refuse_request(caller, OverloadedError)
         elif isinstance(request, protocol.SubmitErasures):
             try:
-                self.admission.submit_erasures(request, caller, self._estimate_arrival_time(request, clock))
+                self.admission.submit_erasures(request, caller, now, self._estimate_arrival_time(request, clock))
             except (OverloadedError, CatalogChangedError) as error:
                 self._commands.append(SendReply(caller, error))
             self.has_urgent_input |= self.admission.needs_iteration
+        elif isinstance(request, protocol.AnnounceErasure):
+            self.admission.record_announcement(request.announcement_id, now)
+            self._commands.append(SendReply(caller, None))
         elif isinstance(request, protocol.ReadFeed):
             self._queue_request(
                 _PendingRequest(caller, partial(read_feed_page, self.machine, self._start_time, request))

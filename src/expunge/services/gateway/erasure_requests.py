@@ -43,6 +43,7 @@ class ErasureTargets:
     is_verbatim: bool = False
     requested_by: str | None = None
     reference: str | None = None
+    announcement_id: int | None = None
 
 
 def check_id_count(id_count: int) -> None:

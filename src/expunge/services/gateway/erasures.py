@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import re
+import secrets
 import time
 from collections.abc import Callable, Coroutine, Iterable, Iterator
 from dataclasses import dataclass, field
@@ -14,7 +15,7 @@ from expunge.catalog import Catalog
 from expunge.data.tombstones.packing import MIN_PACKED_ID_COUNT, USER_LIST_CLUSTER_VERSION, pack_tombstones
 from expunge.errors import CatalogChangedError, ClusterReplacedError, NotFoundError, OverloadedError, UnavailableError
 from expunge.formats import ERASURE_ID_BYTES, ERASURE_STATES, ErasureState, ErasureStatus
-from expunge.protocol import GetErasures, SubmitErasures, SubmitUserLists
+from expunge.protocol import AnnounceErasure, GetErasures, SubmitErasures, SubmitUserLists
 from expunge.services.gateway.admission_window import AdmissionWindow
 from expunge.services.gateway.connection_limits import get_connection_limits
 from expunge.services.gateway.context import GatewayContext
@@ -30,6 +31,9 @@ MAX_SUBMITTED_GROUPS = 16
 MAX_QUEUED_LOOKUPS = 100_000
 # A larger group is hashed in a thread.
 MIN_THREAD_ID_COUNT = 1000
+# About MIN_PACKED_ID_COUNT numbers.
+MIN_ANNOUNCED_BYTES = 32 * 1024
+ANNOUNCE_TIMEOUT_SECONDS = 1
 SUBMIT_TIMEOUT_SECONDS = 20
 LEADER_CONTACT_SECONDS = 3
 ERASURE_ID_PATTERN = re.compile(f"[0-9a-f]{{{2 * ERASURE_ID_BYTES}}}")
@@ -71,6 +75,14 @@ class ErasureService:
     def has_leader(self) -> bool:
         return time.monotonic() < self._leader_contact_time + LEADER_CONTACT_SECONDS
 
+    def announce_list(self, body_bytes: int) -> int | None:
+        """Tell the leader of a request that may hold a long list, and return the announcement's id if so."""
+        if body_bytes < MIN_ANNOUNCED_BYTES or self._context.catalog.cluster_version < USER_LIST_CLUSTER_VERSION:
+            return None
+        request = AnnounceErasure(secrets.randbits(63))
+        self._start_background_call(self._context.leader.call(request, ANNOUNCE_TIMEOUT_SECONDS))
+        return request.announcement_id
+
     async def erase_targets(
         self, targets: ErasureTargets, timeout_seconds: float | None, wait_for_disconnect: DisconnectWait | None = None
     ) -> ErasureStatus:
@@ -82,7 +94,8 @@ class ErasureService:
         with self._create_waiter("acknowledged", may_wait=timeout_seconds != 0) as waiter:
             with self._window.track_request(len(self._context.nodes)):
                 id_count = len(targets.user_ids)
-                queue = self.submissions if id_count < MIN_PACKED_ID_COUNT else self.list_submissions
+                is_list = id_count >= MIN_PACKED_ID_COUNT or targets.announcement_id is not None
+                queue = self.list_submissions if is_list else self.submissions
                 await queue.submit_item((targets, waiter), id_count)
             return await self._wait_for_state(waiter, timeout_seconds, wait_for_disconnect)
 
@@ -206,6 +219,7 @@ class ErasureService:
                 [replace(request, waited_seconds=now - targets.received_time) for request, (targets, _) in items],
                 sent_at=time.time(),
                 routed_ensemble_ids=tuple(ensemble.id for ensemble in catalog.ensembles),
+                announcement_ids=tuple(filter(None, (targets.announcement_id for targets, _ in group))),
             )
 
         self._publish_statuses(await context.leader.call_with_factory(create_submission, SUBMIT_TIMEOUT_SECONDS))

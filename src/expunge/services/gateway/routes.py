@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import logging
 import math
 import re
@@ -58,6 +59,7 @@ from expunge.services.gateway.status import StatusQuery, create_status_response
 from expunge.services.gateway.versions import find_version_ensemble, read_voters
 from expunge.services.gateway.worker_routes import WorkerRoutes
 from expunge.services.openapi import Contract
+from expunge.services.request_heads import parse_content_length
 
 logger = logging.getLogger(__name__)
 
@@ -232,7 +234,10 @@ class CoreRoutes:
     async def create_erasure(self, request: Request) -> Response:
         """Erase users or records. 200 is the acknowledgment."""
         received_time = time.monotonic()
+        content_length = parse_content_length(request.headers.get("content-length", "").encode())
+        announcement_id = self.erasures.announce_list(content_length)
         body = await read_body(request, api.MAX_JSON_BODY_BYTES)
+        announcement_id = announcement_id or self.erasures.announce_list(len(body))  # It was chunked or compressed.
         ensemble, per_item = self._context.ensemble, _answers_per_item(request)
         caller_name = get_caller(request).name
 
@@ -245,6 +250,7 @@ class CoreRoutes:
         if targets is None:
             assert items is not None
             return create_json_response(items.create_reply(None))
+        targets = dataclasses.replace(targets, announcement_id=announcement_id) if announcement_id else targets
         preferences, timeout_seconds = ",".join(request.headers.getlist("prefer")).lower(), None
         if _PREFERRED_ASYNC.search(preferences):
             match = _PREFERRED_WAIT.search(preferences)
