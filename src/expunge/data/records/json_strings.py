@@ -1,6 +1,7 @@
 """Decodes JSON whose strings hold half of a surrogate pair, as when JavaScript or Java truncates a text in an emoji."""
 
 import codecs
+import contextlib
 import json
 import re
 from collections import Counter
@@ -21,6 +22,8 @@ _SURROGATE_ESCAPE = re.compile(
 # Each match calls Python, so this bounds the time that an invalid body holds the event loop. A lone surrogate takes up
 # to two matches.
 _MAX_MATCH_COUNT = 2 * 65_536
+_MAX_FLAT_KEY_COUNT = 16
+_OBJECT_DECODER = msgspec.json.Decoder(dict[str, msgspec.Raw])
 
 
 def decode_replacing_surrogates(decode: Callable[[bytes | bytearray], Value], data: bytes | bytearray) -> Value:
@@ -58,4 +61,9 @@ def list_repeated_keys(document: str | bytes) -> list[str | None]:
 
 
 def has_repeated_key(document: str | bytes) -> bool:
+    if isinstance(document, bytes) and (colon_count := document.count(b":")) <= _MAX_FLAT_KEY_COUNT:
+        # Each key is followed by a colon. This spares a second parse of a long list of ids.
+        with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError):
+            if len(_OBJECT_DECODER.decode(document)) == colon_count:
+                return False
     return find_repeated_key(document) is not None

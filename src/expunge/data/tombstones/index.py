@@ -43,9 +43,11 @@ def compute_tombstones(
     if len(user_ids) != len(record_ids):
         raise ValueError(f"the lengths differ: {len(user_ids)=}, {len(record_ids)=}")
     user_column = pa.array(user_ids, pa.large_string())
-    user_hashes = compute_user_hashes(user_column, key)
-    record_id_hashes = compute_record_id_hashes(user_hashes, pa.array(record_ids, pa.large_string()), key)
-    return np.hstack([user_hashes, record_id_hashes]).view(np.uint8), compute_shard_indexes(user_column, ensemble)
+    user_hashes, hashes = compute_user_hashes(user_column, key), np.zeros((len(user_ids), 2), "V16")
+    hashes[:, :1] = user_hashes.view("V16")
+    if record_ids.count(None) < len(record_ids):
+        hashes[:, 1:] = compute_record_id_hashes(user_hashes, pa.array(record_ids, pa.large_string()), key).view("V16")
+    return hashes.view(np.uint8), compute_shard_indexes(user_column, ensemble)
 
 
 def compute_tombstone_fingerprints(words: np.ndarray) -> np.ndarray:

@@ -113,7 +113,7 @@ class DamagedIdSearch:
         async def process_ids(function: Callable[[], Result]) -> Result:
             return function() if len(user_ids) <= MAX_INLINE_IDS else await asyncio.to_thread(function)
 
-        spellings = await process_ids(lambda: {text for item in user_ids for text in list_sigma_spellings(item)})
+        spellings = await process_ids(partial(_collect_sigma_spellings, user_ids))
         if self.scan.tracks_signs and await process_ids(lambda: any(map(toggle_sign, user_ids))):
             spellings.update(await process_ids(partial(_toggle_signs, user_ids, (await self.scan.read_signs()).signs)))
         return list(spellings)
@@ -137,6 +137,10 @@ class DamagedIdSearch:
 
         await self._reader.read_shards(ensemble, shard_indexes, search_shard)
         return Counter(dict(items))
+
+
+def _collect_sigma_spellings(user_ids: Sequence[str]) -> set[str]:
+    return set() if "".join(user_ids).isascii() else {text for item in user_ids for text in list_sigma_spellings(item)}
 
 
 def _toggle_signs(user_ids: Sequence[str], stored_signs: frozenset[str]) -> list[str]:

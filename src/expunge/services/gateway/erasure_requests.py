@@ -152,8 +152,11 @@ def create_requests(
     ensembles: Sequence[EnsembleDefinition] = (),
 ) -> list[ErasureRequest]:
     """Return one request for each item. Its id depends only on the set of tombstones, so a retry has the same id."""
-    user_ids = [user_id for targets in group for user_id in targets.user_ids]
-    record_ids = [record_id for targets in group for record_id in targets.record_ids]
+    user_ids: list[str] = []
+    record_ids: list[str | None] = []
+    for targets in group:
+        user_ids += targets.user_ids
+        record_ids += targets.record_ids
     tombstones, shard_indexes = compute_tombstones(user_ids, record_ids, key, listed_layout)
     routes = {
         item.id: compute_shard_indexes(pa.array(user_ids, pa.large_string()), item.specification.ensemble)
@@ -187,11 +190,15 @@ def create_requests(
 
 def _sort_distinct_rows(tombstones: np.ndarray) -> np.ndarray:
     """Return the indexes of the distinct rows of `tombstones` (uint8[n, 32]), in the order of their bytes."""
-    prefixes = tombstones.view(">u8")[:, 0].astype(np.uint64)
-    order = np.argsort(prefixes)
-    # Distinct users nearly always differ in these eight bytes, and numbers sort ten times faster than strings.
-    if np.diff(prefixes[order]).all():
-        return order
+    # Distinct users nearly always differ in their first 47 bits. Numbers sort far faster than strings, and `np.sort`
+    # is faster than `np.argsort`, so each number holds those bits and its row index.
+    index_mask = np.uint64(2 ** len(tombstones).bit_length() - 1)
+    prefixes = tombstones.view(">u8")[:, 0].astype(np.uint64) & ~index_mask
+    keys = np.sort(prefixes | np.arange(len(prefixes), dtype=np.uint64))
+    order = (keys & index_mask).astype(np.intp)
+    (ties,) = ((keys[:-1] ^ keys[1:]) <= index_mask).nonzero()
+    if np.array_equal(tombstones[order[ties]], tombstones[order[ties + 1]]):
+        return np.delete(order, ties + 1)
     return np.unique(tombstones.view(f"S{TOMBSTONE_BYTES}"), return_index=True)[1]
 
 
