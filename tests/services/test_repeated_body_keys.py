@@ -11,6 +11,7 @@ from expunge.services.gateway.http import decode_body
     "body",
     [
         b'{"user_ids": ["ann"], "user_ids": ["bob"]}',
+        b'{"user_ids": ["ann"], "user\\u005fids": ["bob"], "reference": "a:b"}',
         b'{"records": [{"user_id": "ann", "record_id": "m1", "record_id": "m2"}]}',
     ],
 )

@@ -1,12 +1,17 @@
 """After a large ledger entry, jobs and ingests read only a part of its tombstones, and stay exact."""
 
 import signal
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
 import psutil
 
 from expunge.control.state.entities import MAX_SMALL_ENTRY_BYTES
 from expunge.formats import TOMBSTONE_BYTES
+from expunge.services.ledger.database import read_intact_items
+from expunge.storage.ledger.client import ENTRY_PREFIX
+from tests.support.commands import get_json_output
+from tests.support.disks import replace_directory
 from tests.support.system import (
     compute_expected_digests,
     create_config,
@@ -16,6 +21,7 @@ from tests.support.system import (
 )
 from tests.support.waiting import WAIT_SECONDS, wait_until
 from tests.support.workers import run_worker
+from tests.system.test_ledger_archive_recovery import take_snapshot
 
 ABSENT_COUNT = MAX_SMALL_ENTRY_BYTES // TOMBSTONE_BYTES
 
@@ -58,3 +64,45 @@ def test_large_lists_are_exact_without_agents_without_one_ledger_and_on_a_worker
         cluster.signal_processes(signal.SIGSTOP, role="trainer")
         stack.callback(cluster.signal_processes, signal.SIGCONT, role="trainer")
         erase_list(40)
+
+
+def test_concurrent_packed_lists_are_exact_after_a_restore_and_after_a_rollback_of_every_disk(start_cluster, tmp_path):
+    """The backup has the first lists, and only the ledger archive has the others."""
+    archive_directory = tmp_path / "archive"
+    archive_directory.mkdir()
+    config = create_config(extra=f'[cluster]\nledger_archive = "{archive_directory}"\n')
+    cluster, records = start_cluster(config), create_records()
+    all_records = records[:]
+
+    def erase_lists(*indexes):
+        lists = [[f"u{index}", *(f"absent{index}-{number}" for number in range(ABSENT_COUNT))] for index in indexes]
+        with cluster.create_client() as client, ThreadPoolExecutor() as executor:
+            erasures = list(executor.map(lambda user_ids: client.erase(user_ids, wait="retrained"), lists))
+        for index, erasure in zip(indexes, erasures, strict=True):
+            remaining_records = remove_users(records, [f"u{index}"])
+            assert erasure.matched_records == len(records) - len(remaining_records) > 0
+            records[:] = remaining_records
+
+    def check_records():
+        with cluster.create_client() as client:
+            wait_until(lambda: get_settled_digests(client) == compute_expected_digests(records))
+            assert client.ingest(all_records).suppressed == len(all_records) - len(records)
+
+    with cluster.create_client() as client:
+        client.ingest(records)
+        client.wait_until_settled(WAIT_SECONDS)
+    erase_lists(0, 1, 2)
+    get_json_output("backup", "--output", tmp_path / "backup", "--data-directory", cluster.data_directory)
+    take_snapshot(cluster, tmp_path / "snapshot")
+    erase_lists(3, 4)
+    cluster.stop()
+    values = [item.value for item in read_intact_items(cluster.data_directory / "node-0/ledger", ENTRY_PREFIX).items]
+    assert 5 * 16 * ABSENT_COUNT < sum(map(len, values)) < 5 * TOMBSTONE_BYTES * ABSENT_COUNT
+    replace_directory(cluster.data_directory, tmp_path / "snapshot")
+    cluster.start()
+    check_records()
+    cluster.stop()
+    replace_directory(cluster.data_directory, tmp_path / "snapshot")
+    get_json_output("restore", "--backup", tmp_path / "backup", "--data-directory", cluster.data_directory)
+    cluster.start()
+    check_records()

@@ -3,6 +3,7 @@
 It takes the options of `benchmarks/fleet.py`, whose stand-ins play the other nodes, and runs the checkout in the
 working directory. Times are milliseconds from the first send. `jobs_sent` is the first commit with jobs that cover the
 whole wave. A single erasure follows the lists by 0 to 0.3 s, and `single_queued` is its time until the reply 202.
+$ADMISSION_WITHOUT may name `announcements` and `staging`. $PRINTS_EVENTS adds the leader's events.
 """
 
 import asyncio
@@ -78,6 +79,7 @@ async def run_wave(driver, account_count):
             **{f"{role}_cpu": round(1000 * cpu_seconds[role]) for role in ("gateway", "ledger")},
         }
     )
+    results[-1]["admission"] = results[-1]["jobs_sent"] - arrivals[0]
     if os.environ.get("PRINTS_EVENTS"):
         limit = results[-1]["jobs_sent"] + 200
         print(*(item for item in events if item[0] < limit and item[1] != "job" and ":" not in item[1]))
@@ -92,3 +94,4 @@ with tempfile.TemporaryDirectory() as directory, contextlib.suppress(SystemExit)
     sys.argv[1:1] = ["--profile=large", "--idle-seconds=0", "--tokenless-seconds=0", "--steady-seconds=0"]
     fleet.main()
 print("median:", *(f"{key}={statistics.median(item[key] for item in results)}" for key in results[0]))
+print("all:", *(f"{key}={[item[key] for item in results]}" for key in ("jobs_sent", "single_queued")))

@@ -86,5 +86,20 @@ def install_hooks(directory):
     AttemptIndex.add_attempt = add_traced_attempt
 
 
+def disable_features(names):
+    from expunge.services.gateway.erasures import ErasureService
+    from expunge.storage.ledger.client import Ledger
+
+    async def skip_staging(*_):
+        pass
+
+    if "announcements" in names:
+        ErasureService.announce_list = lambda *_: None
+    if "staging" in names and (write_large_item := getattr(Ledger, "_write_large_item", None)):
+        Ledger.stage_user_list = skip_staging
+        Ledger._write_large_item = lambda ledger, item, *_: write_large_item(ledger, item)
+
+
 if "expunge.cluster.fork_server" in sys.orig_argv and os.environ.get("ADMISSION_TRACE"):
     install_hooks(os.environ["ADMISSION_TRACE"])
+    disable_features(os.environ.get("ADMISSION_WITHOUT", ""))
