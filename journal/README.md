@@ -239,6 +239,7 @@ before the split into subpackages.
 - [A plug-in scores in its own process](decisions/plug-in-serving-processes.md)
 - [0.8.0 and 0.9.0 alternately, on the same machines](decisions/alternating-waves.md)
 - [The results of a group as one value](decisions/results-in-parts.md)
+- [One ledger append for a wave](decisions/one-append.md)
 
 ## Open bugs
 

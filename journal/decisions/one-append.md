@@ -17,3 +17,30 @@ A lookup and a commit add two round trips. That is about 0.15 s, if the gateways
 3. **Announcements.** A gateway tells the leader of a large body before it reads it. An announced list waits up to 0.3 s for the other announced ones. A lone list waits for nothing, and a single erasure overtakes the
    waiting ones. A gateway no longer puts a single erasure into a list's group.
 4. **The gateway's time for each id.** It parses a flat body once, hashes no absent record ids, sorts keys that hold their row indexes, and tests all ids at once for a sigma.
+
+## Measurements
+
+[`admission_trace/run.py`](../experiments/admission_trace/run.py) sends the lists through five real gateways to a real quorum of five, with `fleet`'s stand-ins for 48 nodes. Sleeps limit the links to 250 MB/s and the ledgers' disks to
+125 MiB/s, and there is no TLS. Each cluster had eight cores of a 32-core machine, four ran at a time, and old and new alternated three times. A figure is the median of a run's four waves, in ms from the client's first send.
+
+| | The first list arrives | The first jobs are sent | A single erasure is durable | The leader sends |
+|---|---|---|---|---|
+| Before, the mean of four clusters | 181; 152; 137 | 1,487; 1,152; 935 | 740; 751; 379 | 36 MB |
+| Changes 1 and 4 | 98; 75; 89 | 858; 586; 636 | 595; 348; 505 | 36 MB |
+| And announcements | 103; 97; 84 | 841; 658; 692 | 364; 403; 584 | 36 MB |
+| And staging, without announcements | 98; 87; 84 | 657; 606; 580 | 453; 459; 455 | 0 |
+| **All** | 109; 92; 95 | **712; 605; 594** | **318; 272; 299** | 0 |
+
+Alone on one core, a gateway's work for 50,000 numbers fell from 46 to 26 ms. A ledger node's write of the wave fell from 72 to 33 ms without the disk's limit, and the leader's encoding and compression from 50 to 9 ms.
+
+**A wrong guess:** that one entry by itself would start the jobs sooner. With two, the leader queues the 4,096 shards after the first entry, while the other lists still arrive. With one it does so after the append. Commits take
+only 20 to 30 ms here, so the saved one does not make up for that. At `large` a further entry took 0.18 to 0.23 s.
+
+## Not built
+
+| Option | Why not |
+|---|---|
+| Jobs that start before the last append | Each list names nearly every shard, so such a job is repeated. With one append there is no earlier one. |
+| An entry that is written before its parent's commit | A recovery takes an entry as proof that its parent was committed. |
+| Lists that are durable by themselves, with entries that only name them | A single erasure would then never wait for a large write. Every reader of the ledger, the archive and the backups would need the lists, and unused ones would need a sweep. It saves the wave only the spread of the lists' arrivals, about 60 ms. |
+| An iteration that admits the entry during its append, and commits afterwards | It would overlap about 0.1 s. No other commit could start meanwhile, so a slow ledger would stop the heartbeats. |
