@@ -240,6 +240,7 @@ before the split into subpackages.
 - [0.8.0 and 0.9.0 alternately, on the same machines](decisions/alternating-waves.md)
 - [The results of a group as one value](decisions/results-in-parts.md)
 - [One ledger append for a wave](decisions/one-append.md)
+- [A lagging predictor copies another's version](decisions/versions-from-peers.md)
 
 ## Open bugs
 
@@ -248,8 +249,6 @@ before the split into subpackages.
 - [One input can restart a plug-in on every predictor](bugs/serving-fatal-input-restarts-plug-in.md)
 - [A founding plug-in that fails its background checks is still served](bugs/models-nonconforming-founder-is-served.md)
 - [A write through `.data` in a prediction changes later scores](bugs/models-data-write-in-prediction.md)
-- [After a crash of all nodes on saturated CPUs, no first sum finishes](bugs/serving-saturated-reducers-never-finish.md)
-- [A late model drops an unrelated shard](bugs/serving-late-model-drops-unrelated-shard.md)
 - [An authority expires without a warning, and a new certificate warns at once](bugs/tls-misjudges-expiry.md)
 - [A node accepts TLS files that it or its clients cannot use](bugs/tls-accepts-unusable-files.md)
 - [A surviving disk that starts after 32 further leaders loses its records](bugs/sweep-forgets-old-attempt-ranges.md)
@@ -282,8 +281,6 @@ before the split into subpackages.
 - [A slow prediction request gets 503 under frequent erasures](bugs/serving-slow-request-fails-under-erasures.md)
 - [Without a leader, a restarted predictor waits if the metadata store lacks the active version](bugs/serving-store-lacks-active-version.md)
 - [A third copy that is still being written makes the health `degraded`](bugs/status-copy-in-flight-degrades.md)
-- [A predictor that lags waits for etcd while the leader's node is frozen](bugs/serving-lagging-predictor-waits.md)
-- [A predictor whose sums are late is left behind, and refuses requests](bugs/serving-late-sums-refuse-requests.md)
 - [On a slow link, a replaced node's trainers delay its readiness](bugs/store-trainers-delay-catch-up.md)
 
 ## Stated limits
@@ -860,3 +857,7 @@ No program can decide these cases. Each entry has the argument.
 - [A retired token keeps working on a worker](bugs/workers-retired-token-accepted.md)
 - [The benchmark passed its check of predictions only with a third attempt](bugs/benchmark-allows-third-attempt.md)
 - [The load generator did not recover from a lost zone](bugs/benchmark-load-never-recovers.md)
+- [A predictor that lags waits for etcd while the leader's node is frozen](bugs/serving-lagging-predictor-waits.md)
+- [A late model drops an unrelated shard](bugs/serving-late-model-drops-unrelated-shard.md)
+- [A predictor whose sums are late is left behind, and refuses requests](bugs/serving-late-sums-refuse-requests.md)
+- [After a crash of all nodes on saturated CPUs, no first sum finishes](bugs/serving-saturated-reducers-never-finish.md)

@@ -2,7 +2,7 @@
 
 If the leader's node freezes while a predictor is a version behind, that predictor holds requests for up to 1.2 s. The SDK sends them to another one after 50 ms.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -17,11 +17,15 @@ A request without a version token took up to 1.2 s.
 The grantors require the newer version, which only the leader and the metadata store supply. The read of the store needs consensus, so it waits for an election if the frozen node
 also led etcd. This is inferred from the code and from the length of the wait.
 
-## Why it remains
+## Fix
 
-A local read of one etcd member would be quick, but a member that has returned with an old disk could supply other voters under the same version number. Fetching the version from another
-predictor needs a new call between predictors.
+After 0.15 s it [copies the version from another predictor](../decisions/versions-from-peers.md). A local read of one etcd member was rejected, because a member that has returned with an old disk could
+supply other voters under the same version number. A predictor with a lease cannot.
+
+## Cost
+
+That of [the copies](serving-late-sums-refuse-requests.md#cost).
 
 ## Tests
 
-- `tests/services/test_predictor_lag.py`
+- `tests/services/test_predictor_lag.py::test_lagging_predictor_answers_while_the_metadata_store_elects_a_leader`, which now starts a second predictor

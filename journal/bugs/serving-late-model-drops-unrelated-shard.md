@@ -1,6 +1,6 @@
 # A late model drops an unrelated shard
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -14,11 +14,13 @@ One model arrived 3 s late, while the model files of another shard were lost. 6 
 
 The fallback to the whole sum fails on the lost model, and ends the late attempt at once. That attempt does not need the lost model.
 
-## Proposed fix
+## Fix
 
-Give the late attempt the grace time after every failure of the fallback, as after an overload.
+The late attempt gets 2 s more after every failure of the fallback, as it did after an overload.
 
-No fix was attempted, for lack of time.
+## Cost
+
+A load that needs a lost model in both ways reports it up to 2 s later.
 
 ## Tests
 

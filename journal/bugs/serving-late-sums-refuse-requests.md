@@ -2,7 +2,7 @@
 
 A version becomes active once half of the predictors have loaded it. One that needs over 2 s more answers 503 until it has caught up, although its node has no fault.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -24,11 +24,21 @@ The independent, model-run tests of scale and availability saw the same for 20 s
 Both logs have `the changed models are late` before the failures, and the whole sum did not arrive in time either. In seed 12001 it then got `no reducer returned the sum; no answer`. In seed 12011 the other nodes already avoided that
 node's reducer. Why the reducers were slow was not found; the busy CPUs are the probable cause. [An earlier fix](serving-growth-under-starvation.md) covers a late sum beside models that do arrive.
 
-## Why it remains
+A second cause was in the predictor: it kept its two load slots for versions that nobody needed any more, until a later version had loaded, which needs a slot.
 
-It was found after the release's last change. An answer from the older version would break P3, so the predictor would have to get the sum, or the answer, from a predictor that has it. That needs a new call between predictors, as does
-[a related bug](serving-lagging-predictor-waits.md). [The manual](../../docs/concepts/when-predictions-stop.md) lists this refusal.
+## Fix
+
+A predictor that is behind [copies the version and the sum of another](../decisions/versions-from-peers.md). The load of an abandoned version gives its slot to the served version after 1 s.
+The oldest load always continues, because a predictor whose loads all outlast their versions would otherwise finish none.
+
+## Cost
+
+One long poll every 2 s from each predictor to its node's reducer. A copy costs its sender the encoding of one sum. It starts with `finalize-upgrade`, and a sum above 24 MiB is not copied.
 
 ## Tests
 
-- `tests/services/test_predictor_lag.py::test_predictor_answers_while_only_its_own_sum_is_late` blocks the read of a model. It does not reproduce the load.
+In `tests/services/test_predictor_lag.py`:
+
+- `test_predictor_answers_while_only_its_own_sum_is_late`, which now starts a second predictor
+- `test_predictor_whose_sums_never_arrive_answers_while_versions_keep_coming`
+- `test_abandoned_loads_leave_a_slot_for_the_served_version`

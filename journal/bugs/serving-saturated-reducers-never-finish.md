@@ -1,6 +1,6 @@
 # After a crash of all nodes on saturated CPUs, no first sum finishes
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -21,10 +21,28 @@ Lost models start that: each is searched on every store, again for each sum, and
 
 The leader dropped the shards whose models the stores report as lost, at once while no predictor serves. The vote fell to the floor, the reports of lost objects ended, and still nothing was served in 75 s. It was not kept.
 
-## Proposed
+**Wrong guess: that the timeouts were the main cause.** With the first three changes below, 12 nodes on 5 CPUs still needed 50 s. A log of every partial sum showed why: the owners had finished after 5 s, and all had lost models.
+The report of those took 35 s, because two substitutes had to confirm each, and about 90 cold sums ran meanwhile. The leader drops no shard before that report.
 
-Repeat no call while most of its round are late, and let a reducer remember a lost model for some seconds. A predictor that could fetch a sum from another would need only one to succeed.
+## Fix
+
+1. No call is late while most of its round are unanswered. A ping's interval and timeout grow with the age of its call.
+2. A substitute asks the owner before it starts a cold sum. If the owner cannot read some models, the substitute tries only those.
+3. A reducer remembers a lost model for eight times the duration of its search, and 4 s at most.
+4. A model that every store has denied needs no confirmation. The owner lists its key three times, which a reducer of 0.8.0 also counts as three reports. A bucket's denial is still confirmed.
+5. After a start, a substitute also waits for an owner that refuses connections, for up to three times the duration of its own first sum.
+
+| 12 nodes, 4,096 shards, 20 erasures a second, no idle CPU; one run each | First answers after the start |
+|---|---|
+| Before, on 4 CPUs | None in 75 s |
+| Changes 1 to 3, on 4 CPUs; on 5 | None in 75 s; 50 s |
+| All, on 5 CPUs | 27 s, which is 15 s after the leader's first answer |
+
+## Cost
+
+An owner that answers pings but no call is replaced later if its substitute is cold: by the time of its models' bytes at 50 MB/s, once. If most reducers of a row do so, a reducer waits until its caller replaces it.
 
 ## Tests
 
-- `tests/services/test_cold_sums.py::test_sum_on_reducers_that_are_all_slow_is_not_repeated` shows the repetition, and not the outage.
+- `tests/services/test_cold_sums.py::test_sum_on_reducers_that_are_all_slow_is_not_repeated`
+- `tests/services/test_substitute_sums.py`

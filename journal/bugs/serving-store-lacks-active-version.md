@@ -1,7 +1,7 @@
 # Without a leader, a restarted predictor waits if the metadata store lacks the active version
 
 The metadata store lacks the active version if a new leader commits a version before it has activated one, or if several thousand shards
-differ in the latest. If every controller then stops, a predictor that restarts gives 503 until a leader returns. Running predictors continue.
+differ in the latest. If every controller then stops, a predictor that restarts gives 503 until a leader returns, unless another still serves.
 
 Status: open.
 
@@ -22,7 +22,8 @@ new leader does not know which version to store. The key must also fit into the 
 
 ## Fix
 
-None. Two attempts failed:
+A restarted predictor now [copies the version from one that serves](../decisions/versions-from-peers.md) (`test_starting_predictor_gets_the_active_version_that_the_metadata_store_lacks`).
+The bug remains if all restart. Two attempts at that failed:
 
 1. A new leader keeps its predecessor's earlier versions until its first activation. The predictor then found version 3, but still gave 503,
    because the new leader's sweep had deleted one of its models.

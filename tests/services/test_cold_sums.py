@@ -64,7 +64,6 @@ def test_failed_load_reads_a_later_version_only_if_a_model_is_missing(unreadable
     assert reader._is_read_due.is_set() == is_read
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/serving-saturated-reducers-never-finish.md")
 async def test_sum_on_reducers_that_are_all_slow_is_not_repeated(monkeypatch):
     monkeypatch.setattr(reducer_client, "LEVEL_TIMEOUT_SECONDS", 0.01)
     monkeypatch.setattr(reducer_client, "PING_INTERVAL_SECONDS", 60)

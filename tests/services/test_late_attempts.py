@@ -3,15 +3,10 @@
 import asyncio
 from unittest.mock import AsyncMock, Mock
 
-import pytest
-
 from expunge.errors import UnreadableModelsError
 from expunge.services.predictor.fallback import Fallback
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/serving-late-model-drops-unrelated-shard.md"
-)
 async def test_late_attempt_continues_after_its_fallback_has_found_an_unreadable_model():
     async def load_late_model():
         with fallback.start_after(0):

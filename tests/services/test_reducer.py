@@ -10,7 +10,7 @@ from collections import Counter
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from expunge.cluster.ports import is_listening
 from expunge.config import Config, EnsembleConfig
@@ -318,6 +318,7 @@ async def test_reducers_that_are_all_slow_cause_no_repeated_work(shards, monkeyp
 
 async def test_overload_that_makes_every_call_late_reads_no_model_twice_on_a_node_and_ends(shards, monkeypatch):
     monkeypatch.setattr(reducer_client, "LEVEL_TIMEOUT_SECONDS", 0.01)
+    monkeypatch.setattr(reducer_client, "MAX_TIMED_CALL_COUNT", STORE_COUNT)
     monkeypatch.setattr(reducer_client, "MIN_SUMMED_BYTES_PER_SECOND", math.inf)
     monkeypatch.setattr(model_reads, "MAX_CONCURRENT_READ_COUNT", 2)
     monkeypatch.setattr(server, "MODEL_RETENTION_SECONDS", 600)
@@ -412,7 +413,7 @@ async def test_wrong_stripe_is_refused_although_it_matches_its_own_checksum(shar
     async def compute_wrong_stripe(service, *arguments):
         if service._node_name != "node-3":
             return await compute_stripe(service, *arguments)
-        index, count = (arguments[0].index, arguments[0].count) if method_name == "sum_models" else arguments[1:3]
+        index, count = astuple(arguments[0].stripe_id)[1:] if method_name == "sum_models" else arguments[1:3]
         wrong_stripe_ids.append(index)
         return encode_stripe(LAYOUT.split_sum(LAYOUT.zeros, count)[index], should_compress=True)
 

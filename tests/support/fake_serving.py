@@ -5,6 +5,7 @@ import contextlib
 import json
 import math
 import socket
+from collections import defaultdict
 from collections.abc import AsyncIterator, Collection, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -32,8 +33,16 @@ from expunge.services.predictor.batcher import WaitLimits
 from expunge.services.predictor.connections import HttpLimits
 from expunge.services.predictor.server import Predictor
 from expunge.services.reducer.known_voters import KnownVoters
+from expunge.services.reducer.version_relay import VersionRelay
 from expunge.services.sums.model_pieces import get_piece_range
-from expunge.services.sums.protocol import GetModelPiece, GetSum, SumPart
+from expunge.services.sums.protocol import (
+    GetModelPiece,
+    GetServedVersion,
+    GetSum,
+    PollVersionRequests,
+    SendServedVersion,
+    SumPart,
+)
 from expunge.services.sums.stripes import StripeLayout, encode_stripe
 from expunge.storage.objects.interface import compute_digest
 from expunge.transport.rpc import Ping, RpcPool
@@ -73,6 +82,8 @@ class FakeReducers(RpcPool):
         # The hosts that answer nothing but pings.
         self.isolated_hosts: set[str] = set()
         self.known_voters = KnownVoters()
+        # By port.
+        self.relays: defaultdict[int, VersionRelay] = defaultdict(VersionRelay)
         self._plane = plane
 
     async def _send_request(self, host: str, port: int, request: Any, timeout_seconds: float) -> Any:
@@ -80,6 +91,14 @@ class FakeReducers(RpcPool):
             return None
         if host in self.isolated_hosts:
             await asyncio.Event().wait()
+        relay = self.relays[port]
+        handlers = {
+            GetServedVersion: relay.get_version,
+            PollVersionRequests: relay.wait_for_request,
+            SendServedVersion: relay.forward_reply,
+        }
+        if handler := handlers.get(type(request)):
+            return await handler(msgspec.msgpack.decode(msgspec.msgpack.encode(request), type=type(request)))
         if isinstance(request, GetModelPiece):
             self.piece_requests.append(request)
             (model,) = await self._read_models([request.voter])
@@ -121,6 +140,8 @@ class FakeControlPlane:
         self.catalog = create_pinned_catalog(self.specification)
         self.header = VersionHeader(0, [0] * -(-config.ensemble.shard_count // PAGE_SIZE), catalog=self.catalog)
         self.voters: dict[int, ObjectReference] = {}
+        # By key, for the models whose pages have a checksum.
+        self.checksums: dict[str, int] = {}
         self.requests: list[Any] = []
         self.confirmed_version = -1
         self.loaded_prefetch_number = 0
@@ -257,7 +278,10 @@ class FakeControlPlane:
             raise UnavailableError("no leader")
 
     def _get_page(self, page_index: int) -> VoterPage:
-        return VoterPage({index: model for index, model in self.voters.items() if index // PAGE_SIZE == page_index})
+        voters = {index: model for index, model in self.voters.items() if index // PAGE_SIZE == page_index}
+        return VoterPage(
+            voters, {index: self.checksums[model.key] for index, model in voters.items() if model.key in self.checksums}
+        )
 
     def _wake_polls(self) -> None:
         self._changed.set()
@@ -332,6 +356,7 @@ async def start_predictor(
     wait_limits: WaitLimits = WaitLimits(timeout_seconds=30),  # noqa: B008
     process_index: int = 0,
     waits_for_lease: bool = True,
+    node_index: int = 0,
 ) -> AsyncIterator[RunningPredictor]:
     """Without `plane`, shards 0, 1 and 5 vote in version 1."""
     config = config or create_config()
@@ -339,7 +364,7 @@ async def start_predictor(
     if plane is None:
         plane = FakeControlPlane(config)
         plane.commit_version({index: plane.create_model(index) for index in (0, 1, 5)})
-    node = config.cluster.nodes[0]
+    node = config.cluster.nodes[node_index]
     settings = ProcessSettings(
         role="predictor",
         process_index=process_index,

@@ -496,9 +496,9 @@ class RpcPool:
         """Return why `service` on one of `nodes` refused the handshake of its last call, if any did."""
         return next(filter(None, (self._refusals.get(get_address(node, service)) for node in nodes)), None)
 
-    async def send_ping(self, address: Address) -> bool:
+    async def send_ping(self, address: Address, min_timeout_seconds: float = 0) -> bool:
         try:
-            await self._send_request(*address, Ping(), PING_TIMEOUT_SECONDS)
+            await self._send_request(*address, Ping(), max(PING_TIMEOUT_SECONDS, min_timeout_seconds))
         except ExpungeError:
             self.peers.report_state(address, PeerState.FAILED)
             # Its calls may all be abandoned before their timeout.

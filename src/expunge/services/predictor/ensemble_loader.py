@@ -9,8 +9,10 @@ never become active, so it does not replace the other.
 import asyncio
 import contextlib
 import logging
+import math
 import threading
-from collections.abc import Callable, Mapping
+import time
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
@@ -28,6 +30,7 @@ from expunge.services.predictor.committed_versions import CommittedVersion
 from expunge.services.predictor.model_loader import LocalVoterFactory, ModelLoader
 from expunge.services.predictor.plug_in_host import PinnedEnsemble, PlugInHost
 from expunge.services.predictor.sum_loader import SumLoader
+from expunge.services.sums.protocol import EncodedStripe
 from expunge.services.sums.reducer_client import ReducerClient
 from expunge.services.sums.result_cache import ByteLimit, ResultCache
 from expunge.storage.objects.interface import ObjectStore
@@ -53,6 +56,10 @@ MAX_CONCURRENT_CHEAP_VERSION_COUNT = 6
 # The others are an announced group, and an announcement of up to MAX_INDIVIDUAL_CHANGE_COUNT changes beside it.
 MAX_CONCURRENT_LOAD_COUNT = MAX_CONCURRENT_CHEAP_VERSION_COUNT + 2
 MAX_INDIVIDUAL_CHANGE_COUNT = 4
+# The load of an abandoned version gives its slot to that of the served version after this time.
+MAX_ABANDONED_LOAD_SECONDS = 1
+# An announcement with this many new models is a new group, which replaces the one that is loading.
+MIN_REPLACING_MODEL_COUNT = 64
 
 
 class LoaderResources(NamedTuple):
@@ -74,6 +81,7 @@ class _PendingVersion:
     attempt_count: int = 0
     # True from the start of an attempt until the next is due.
     is_attempted: bool = False
+    attempt_time: float = math.inf
 
 
 def _get_sum_bytes(ensemble: ServedEnsemble) -> int:
@@ -121,7 +129,8 @@ class EnsembleLoader:
         self._announcement: tuple[int, ShardVoters] | None = None
         # By shard index, the elements of the last announcement's voters. None is a shard without a vote.
         self._announced_items: dict[int, tuple[int, Voter] | None] = {}
-        self._is_prefetching = False
+        self._prefetch: asyncio.Task[None] | None = None
+        self._prefetched_voters: ShardVoters = frozenset()
         self._individual_prefetch: asyncio.Task[None] | None = None
         # None until the model is loaded, and after `close`.
         self._loader: ModelLoader[Any] | SumLoader | None = None
@@ -138,32 +147,58 @@ class EnsembleLoader:
         self._ensembles.close()
 
     def add_version(self, version: CommittedVersion, definition: EnsembleDefinition) -> None:
-        changes = self._select_shards(version.find_changes(self._latest))
-        pending = _PendingVersion(version, definition, self._apply_changes(self._create_items(changes)))
+        pending = self._create_pending_version(version, definition)
         self._pending_versions.setdefault(version.version, pending)
         if version.version > self._latest.version:
             self._latest, self._latest_voters, self._definition = version, pending.voters, definition
-        self._start_loads()
+        self.start_loads()
+
+    async def encode_sum(self, ensemble: ServedEnsemble) -> list[EncodedStripe]:
+        """Return the stripes from which `load_copied_sum` loads `ensemble`, or none if it cannot."""
+        unpinned = ensemble.unpinned if isinstance(ensemble, PinnedEnsemble) else ensemble
+        if isinstance(self._loader, SumLoader) and isinstance(unpinned, SummedEnsemble):
+            return await self._loader.encode_ensemble(unpinned)
+        return []
+
+    async def load_copied_sum(self, version: CommittedVersion, stripes: Sequence[EncodedStripe]) -> None:
+        """Load `version` from another predictor's sum, even if a later one is served. Raises UnavailableError."""
+        definition = version.catalog.find_ensemble(self._definition.id)
+        if definition is None or not isinstance(loader := self._loader, SumLoader):
+            return
+        pending = self._create_pending_version(version, definition)
+        ensemble = await self._prepare_ensemble(loader.decode_ensemble(dict(pending.voters), stripes))
+        if self._loader is loader and self._can_serve(pending):
+            self._pending_versions.setdefault(version.version, pending)
+            self._finish_version(pending, self._ensembles.store_result(pending.voters, ensemble))
+            self._cancel_superseded_loads()
+            self.start_loads()
 
     def prefetch_models(self, update: VersionUpdate) -> None:
         tasks, changes = self._resources.tasks, self._select_shards(update.announced_voters)
         items, old_items = self._create_items(changes), self._announced_items
         new_changes = {index: item for index, item in items.items() if old_items.get(index, ()) is not item}
-        has_earlier_changes = self._is_prefetching or len(new_changes) < len(changes)
+        has_earlier_changes = self._prefetch is not None or len(new_changes) < len(changes)
         is_idle = self._individual_prefetch is None or self._individual_prefetch.done()
         if has_earlier_changes and is_idle and 0 < len(new_changes) <= MAX_INDIVIDUAL_CHANGE_COUNT:
             # The fence or the model of an individual erasure may be committed before the earlier group.
             self._individual_prefetch = tasks.create_task(self._prefetch_ensemble(self._apply_changes(new_changes)))
-        self._announced_items, self._announcement = items, (update.prefetch_number, self._apply_changes(items))
-        if not self._is_prefetching:
-            self._is_prefetching = True
-            tasks.create_task(self._load_announcements())
+        voters = self._apply_changes(items)
+        self._announced_items, self._announcement = items, (update.prefetch_number, voters)
+        if self._prefetch is None or len(voters - self._prefetched_voters) >= MIN_REPLACING_MODEL_COUNT:
+            # A version that was committed with the earlier group has joined its load, which then continues.
+            if self._prefetch is not None:
+                self._prefetch.cancel()
+            self._prefetch = tasks.create_task(self._load_announcements())
 
     def release_unused_models(self) -> None:
         """Drop the ensembles that no version will need, since they may hold erased users' terms (P8)."""
         for voters in self._ensembles.list_idle_keys(PREFETCH_RETENTION_SECONDS):
             if voters != self._latest_voters:
                 self._ensembles.drop_result(voters)
+
+    def _create_pending_version(self, version: CommittedVersion, definition: EnsembleDefinition) -> _PendingVersion:
+        changes = self._select_shards(version.find_changes(self._latest))
+        return _PendingVersion(version, definition, self._apply_changes(self._create_items(changes)))
 
     def _select_shards(self, changes: Mapping[int, Voter | None]) -> dict[int, Voter | None]:
         indexes = self._definition.shard_indexes
@@ -202,7 +237,7 @@ class EnsembleLoader:
 
     def _report_model_start(self) -> None:
         self._set_model_error(None)
-        self._start_loads()
+        self.start_loads()
 
     def _set_model_error(self, model_error: str | None) -> None:
         if model_error != self.model_error:
@@ -228,7 +263,7 @@ class EnsembleLoader:
             self._loader = ModelLoader(host, resources.object_store, resources.sharing_slots)
         self._report_model_start()
 
-    def _start_loads(self) -> None:
+    def start_loads(self) -> None:
         """Abandon the versions that are no longer needed, and start the attempts that are due, the oldest first."""
         target_version = self._get_target_version()
         known_versions = (*self._pending_versions, self._loaded_version)
@@ -236,18 +271,28 @@ class EnsembleLoader:
         for number, pending in sorted(self._pending_versions.items()):
             if number not in (served_version, self._latest.version):
                 del self._pending_versions[number]
-            elif (
-                self._loader is None
-                or pending.is_attempted
-                or (self._host and not self._host.can_serve(pending.definition, pending.version.catalog))
-            ):
+            elif self._loader is None or pending.is_attempted or not self._can_serve(pending):
                 continue
             # Without a task, because each iteration of the event loop takes tens of milliseconds under overload.
             elif ensemble := self._ensembles.find_result(pending.voters):
                 self._finish_version(pending, ensemble)
-            elif self._may_start_load(pending.voters):
-                pending.is_attempted = True
+            elif self._may_start_load(pending.voters) or (
+                number == served_version and self._cancel_abandoned_load(number)
+            ):
+                pending.is_attempted, pending.attempt_time = True, time.monotonic()
                 self._running_loads[pending] = self._resources.tasks.create_task(self._attempt_load(pending))
+
+    def _can_serve(self, pending: _PendingVersion) -> bool:
+        return self._host is None or self._host.can_serve(pending.definition, pending.version.catalog)
+
+    def _cancel_abandoned_load(self, served_version: int) -> bool:
+        """Return whether a slot became free. The oldest load continues, so that some load ends however slow all are."""
+        for pending in list(self._running_loads)[1:]:
+            is_slow = time.monotonic() >= pending.attempt_time + MAX_ABANDONED_LOAD_SECONDS
+            if is_slow and pending.version.version < served_version:
+                self._running_loads.pop(pending).cancel()
+                return True
+        return False
 
     def _may_start_load(self, voters: ShardVoters) -> bool:
         if (load_count := len(self._running_loads)) < MAX_CONCURRENT_VERSION_COUNT:
@@ -261,7 +306,7 @@ class EnsembleLoader:
     def _cancel_superseded_loads(self) -> None:
         """An abandoned version may still become active, so its load continues until a later version is loaded."""
         for pending in list(self._running_loads):
-            if (number := pending.version.version) < self._loaded_version and number not in self._pending_versions:
+            if (number := pending.version.version) <= self._loaded_version and number not in self._pending_versions:
                 self._running_loads.pop(pending).cancel()
 
     async def _attempt_load(self, pending: _PendingVersion) -> None:
@@ -278,11 +323,11 @@ class EnsembleLoader:
                 self._report_failure()
         del self._running_loads[pending]
         self._cancel_superseded_loads()
-        self._start_loads()
+        self.start_loads()
         if self._pending_versions.get(number) is pending:
             await asyncio.sleep(LOAD_RETRY_SECONDS * min(pending.attempt_count, 10))
             pending.is_attempted = False
-            self._start_loads()
+            self.start_loads()
 
     def _finish_version(self, pending: _PendingVersion, ensemble: ServedEnsemble) -> None:
         version, host = pending.version, self._host
@@ -295,11 +340,11 @@ class EnsembleLoader:
 
     async def _load_announcements(self) -> None:
         while self._announcement is not None:
-            (prefetch_number, voters), self._announcement = self._announcement, None
-            await self._prefetch_ensemble(voters)
+            (prefetch_number, self._prefetched_voters), self._announcement = self._announcement, None
+            await self._prefetch_ensemble(self._prefetched_voters)
             self.loaded_prefetch_number = prefetch_number
             self._report_prefetch(self._definition.id)
-        self._is_prefetching = False
+        self._prefetch = None
 
     async def _prefetch_ensemble(self, voters: ShardVoters) -> None:
         """A failure counts like a success. If the voters are committed, the load of their version retries."""
@@ -311,13 +356,16 @@ class EnsembleLoader:
             raise UnavailableError(f"the model of ensemble {self._definition.name} is not loaded")
 
         async def load_ensemble() -> ServedEnsemble:
-            ensemble = await loader.load_ensemble(dict(voters))
+            return await self._prepare_ensemble(loader.load_ensemble(dict(voters)))
+
+        return await self._ensembles.get_result(voters, load_ensemble)
+
+    async def _prepare_ensemble(self, load: Awaitable[ServedEnsemble]) -> ServedEnsemble:
+        try:
+            ensemble = await load
             if self._host:
                 await self._host.prepare_ensemble(ensemble)
             return ensemble
-
-        try:
-            return await self._ensembles.get_result(voters, load_ensemble)
         except ExpungeError:
             raise
         except Exception as error:

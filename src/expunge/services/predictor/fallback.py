@@ -5,12 +5,11 @@ import contextlib
 from collections.abc import Awaitable, Callable, Coroutine, Iterator
 from typing import Any, Generic, TypeVar
 
-from expunge.errors import OverloadedError
-
 Result = TypeVar("Result")
 
-# If the fallback is refused for overload, a late attempt gets this much more time, since a retry would only repeat it.
-OVERLOAD_GRACE_SECONDS = 2
+# After a failure of the fallback, a late attempt gets this much more time. It may not need the model or the reducer
+# that caused the failure, and a retry would only repeat it.
+FAILURE_GRACE_SECONDS = 2
 
 
 class Fallback(Generic[Result]):
@@ -63,8 +62,8 @@ class Fallback(Generic[Result]):
                 self._end_attempt(0)
 
     def _handle_result(self, task: asyncio.Task[Result]) -> None:
-        is_refused = not task.cancelled() and isinstance(task.exception(), OverloadedError)
-        self._end_attempt(OVERLOAD_GRACE_SECONDS if is_refused else 0)
+        has_failed = not task.cancelled() and task.exception() is not None
+        self._end_attempt(FAILURE_GRACE_SECONDS if has_failed else 0)
 
     def _end_attempt(self, delay_seconds: float) -> None:
         if self._timeout is not None:

@@ -30,6 +30,7 @@ from expunge.services.predictor.connections import HttpLimits, HttpServer
 from expunge.services.predictor.ensemble_loader import LoaderResources
 from expunge.services.predictor.metrics import PredictorMetrics
 from expunge.services.predictor.page_reader import PageReader
+from expunge.services.predictor.peer_versions import PeerVersions
 from expunge.services.predictor.rounds import RoundRunner
 from expunge.services.predictor.routes import Routes
 from expunge.services.predictor.version_poller import VersionPoller
@@ -130,6 +131,7 @@ class Predictor:
         self._loader = loader = VersionLoader(config, lease, resources)
         self._rounds = rounds = RoundRunner(lease, loader, grantors, agent)
         self._page_reader = PageReader(lease, loader, rounds, metadata_store)
+        self._peer_versions = PeerVersions(lease, loader, rounds, self._reducers, node.name)
         url = config.cluster.get_url(node, "predictor")
         self._poller = VersionPoller(lease, loader, rounds, leader, node.name, url, self._set_nodes, self._tasks)
         self._metrics = PredictorMetrics(
@@ -164,6 +166,8 @@ class Predictor:
                 self._rounds.start_renewals()
                 self._poller.start_polling()
                 self._tasks.create_task(self._page_reader.read_required_versions())
+                self._tasks.create_task(self._peer_versions.fetch_missing_versions())
+                self._tasks.create_task(self._peer_versions.answer_requests())
                 self._tasks.create_task(self._run_maintenance())
                 self._tasks.create_task(follow_hardware_clock())
                 await stop.wait()

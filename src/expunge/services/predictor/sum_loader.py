@@ -9,7 +9,7 @@ import asyncio
 import contextlib
 import logging
 import weakref
-from collections.abc import Awaitable, Callable, Coroutine, Iterable, Mapping
+from collections.abc import Awaitable, Callable, Coroutine, Iterable, Mapping, Sequence
 from typing import Any, TypeVar
 
 import numpy as np
@@ -22,13 +22,21 @@ from expunge.models.fused_ensemble import Accumulators, Fusion, SummedEnsemble, 
 from expunge.models.weights import decode_weights
 from expunge.services.predictor.fallback import Fallback
 from expunge.services.sums.model_pieces import count_pieces, get_piece_range
-from expunge.services.sums.protocol import GetModelPiece, GetSum, SumPart, UnknownVotersError, VoterDelta, VoterSet
+from expunge.services.sums.protocol import (
+    EncodedStripe,
+    GetModelPiece,
+    GetSum,
+    UnknownVotersError,
+    VoterDelta,
+    VoterSet,
+)
 from expunge.services.sums.reducer_client import CallLevel, ReducerClient
 from expunge.services.sums.result_cache import ResultCache
 from expunge.services.sums.stripes import (
     CODEC_COST_RATIO,
     StripeLayout,
     add_voter_checksums,
+    encode_stripe,
     run_arithmetic,
     verify_checksums,
 )
@@ -87,6 +95,31 @@ class SumLoader:
             fallback = Fallback(lambda: self._load_whole_sum(voters), self._report_delay, not self._is_large)
             ensemble = self._bases[voters] = await fallback.run_attempt(self._try_derivation(voters, fallback))
             return ensemble
+
+    async def encode_ensemble(self, ensemble: SummedEnsemble) -> list[EncodedStripe]:
+        """Return the sum of `ensemble` for another predictor, or no stripes if it has several parts."""
+
+        def encode_sum() -> list[EncodedStripe]:
+            (stripe,) = self._layout.split_sum(ensemble.accumulators, 1)
+            return [encode_stripe(stripe, self._reducers.has_several_hosts)]
+
+        if self._is_large or self._layout.part_count > 1:
+            return []
+        return await run_arithmetic(CODEC_COST_RATIO * self._layout.sum_bytes, encode_sum)
+
+    async def decode_ensemble(
+        self, shard_voters: Mapping[int, Voter], stripes: Sequence[EncodedStripe]
+    ) -> SummedEnsemble:
+        """Raise UnavailableError unless `stripes` are the sum of `shard_voters`."""
+
+        async def get_stripes(_: int) -> Sequence[EncodedStripe]:
+            return stripes
+
+        voters = frozenset(shard_voters.values())
+        ensemble = self._bases[voters] = await self._create_ensemble(
+            await self._join_parts(voters, get_stripes), voters
+        )
+        return ensemble
 
     async def _try_derivation(self, voters: VoterSet, fallback: Fallback[SummedEnsemble]) -> SummedEnsemble | None:
         try:
@@ -195,27 +228,32 @@ class SumLoader:
 
     async def _load_whole_sum(self, voters: VoterSet) -> SummedEnsemble:
         async def fetch_sum(node: NodeConfig) -> Accumulators:
-            layout, expected = self._layout, add_voter_checksums(voters)
-            sums, checksums = self._fusion.create_accumulators(), []
-            for index in range(layout.part_count):
-                stripes = (await self._fetch_part(node, voters, index)).stripes
-                checksums.append(
-                    await run_arithmetic(
-                        CODEC_COST_RATIO * layout.sum_bytes, layout.decode_part, stripes, index, expected, sums
-                    )
-                )
-            verify_checksums(checksums, expected)
-            return sums
+            return await self._join_parts(voters, lambda index: self._fetch_part(node, voters, index))
 
         async def load_ensemble() -> SummedEnsemble:
             if self._is_updated_in_place:
                 self._release_accumulators()
             sums = await self._ask_reducer(fetch_sum, self._reducers.get_sum_level(), voters)
-            return await run_arithmetic(self._layout.sum_bytes, SummedEnsemble, self._fusion, sums, len(voters))
+            return await self._create_ensemble(sums, voters)
 
         return await self._whole_sums.get_result(voters, load_ensemble)
 
-    async def _fetch_part(self, node: NodeConfig, voters: VoterSet, part_index: int) -> SumPart:
+    async def _create_ensemble(self, sums: Accumulators, voters: VoterSet) -> SummedEnsemble:
+        return await run_arithmetic(self._layout.sum_bytes, SummedEnsemble, self._fusion, sums, len(voters))
+
+    async def _join_parts(
+        self, voters: VoterSet, get_stripes: Callable[[int], Awaitable[Sequence[EncodedStripe]]]
+    ) -> Accumulators:
+        """Return the verified sum of `voters`. The argument of `get_stripes` is the index of a part."""
+        layout, expected = self._layout, add_voter_checksums(voters)
+        sums, checksums, byte_count = self._fusion.create_accumulators(), [], CODEC_COST_RATIO * layout.sum_bytes
+        for index in range(layout.part_count):
+            stripes = await get_stripes(index)
+            checksums.append(await run_arithmetic(byte_count, layout.decode_part, stripes, index, expected, sums))
+        verify_checksums(checksums, expected)
+        return sums
+
+    async def _fetch_part(self, node: NodeConfig, voters: VoterSet, part_index: int) -> list[EncodedStripe]:
         base_voters, base_digest = self._named_voters
         delta, part = VoterDelta(base_digest, voters - base_voters, base_voters - voters), None
         if len(delta.added) + len(delta.removed) < len(voters):
@@ -223,7 +261,7 @@ class SumLoader:
                 part = await self._reducers.call_reducer(node, GetSum(delta, part_index))
         part = part or await self._reducers.call_reducer(node, GetSum(VoterDelta(added=voters), part_index))
         self._named_voters = voters, part.voters_digest
-        return part
+        return part.stripes
 
     async def _ask_reducer(
         self,

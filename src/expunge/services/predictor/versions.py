@@ -8,13 +8,13 @@ The other ensembles load each version at their own pace, so a slow one delays no
 that names one waits until that ensemble has reached the version that was applied at the request's admission (P2).
 """
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
 
-from expunge.catalog import Catalog, create_default_catalog
+from expunge.catalog import create_default_catalog
 from expunge.config import Config
 from expunge.control.quorum.lease import MAX_INACTIVE_VERSION_COUNT, NO_VERSION, Lease
 from expunge.control.versions.announced_voters import ReceivedAnnouncement
@@ -25,6 +25,7 @@ from expunge.protocol import VersionUpdate
 from expunge.services.predictor.committed_versions import CommittedVersion
 from expunge.services.predictor.ensemble_loader import EnsembleLoader, LoaderResources
 from expunge.services.predictor.request_groups import ServedVersion
+from expunge.services.sums.protocol import EncodedStripe
 
 # A pin that makes the grantors refuse renewals is revoked when this fraction of the lease remains.
 PIN_REVOCATION_LEASE_FRACTION = 1 / 3
@@ -39,12 +40,15 @@ class LoadedEnsemble(NamedTuple):
 class VersionLoader:
     def __init__(self, config: Config, lease: Lease, resources: LoaderResources) -> None:
         self._specification = config.get_specification()
-        # These two are those of the applied version.
+        # These three are those of the applied version.
         self.catalog = create_default_catalog(self._specification)
         self.promoted: LoadedEnsemble | None = None
+        self.applied: CommittedVersion | None = None
         self.announcement = ReceivedAnnouncement()
         # Called when a value of the predictor's polls or rounds may have changed, such as the confirmed version.
         self.progress_listeners: list[Callable[[], None]] = []
+        # Called for each version that the leader, the metadata store or another predictor has sent.
+        self.version_listeners: list[Callable[[], None]] = []
         # Called when any ensemble answers from a new version.
         self.load_listeners: list[Callable[[], None]] = []
         # Called when a model cannot be loaded. It may have been swept, in which case a newer version exists.
@@ -60,7 +64,7 @@ class VersionLoader:
         self._loaders: dict[int, EnsembleLoader] = {}
         self._loaded: dict[int, LoadedEnsemble] = {}
         # By ensemble id and version: what is loaded, and is above the applied version.
-        self._unapplied: dict[int, dict[int, tuple[LoadedEnsemble, Catalog]]] = {}
+        self._unapplied: dict[int, dict[int, tuple[LoadedEnsemble, CommittedVersion]]] = {}
 
     def close(self) -> None:
         for loader in self._loaders.values():
@@ -84,6 +88,9 @@ class VersionLoader:
     def unreadable_keys(self) -> tuple[str, ...]:
         """The models that no reachable node had when a version last failed to load."""
         return tuple(key for loader in self._loaders.values() for key in loader.unreadable_keys)
+
+    def get_latest_version(self) -> CommittedVersion:
+        return self._latest
 
     def get_known_pages(self) -> Mapping[int, VoterPage]:
         return self._latest.pages
@@ -134,18 +141,33 @@ class VersionLoader:
 
         A version below the latest is loaded only if it is the active one, which the predictor may have skipped.
         """
+        _call_listeners(self.version_listeners)
         is_skipped = self._lease.select_proposal() < header.version == self._lease.active_version < self._latest.version
         if header.version <= self._latest.version and not is_skipped:
             return True
-        changed_indexes = self.list_changed_pages(header)
-        if any(index not in pages for index in changed_indexes):
-            return False
-        all_pages = self._latest.pages | {index: pages[index] for index in changed_indexes}
+        if is_complete := all(index in pages for index in self.list_changed_pages(header)):
+            self._start_version(header, pages)
+        return is_complete
+
+    async def add_served_version(
+        self, header: VersionHeader, pages: Mapping[int, VoterPage], stripes: Sequence[EncodedStripe]
+    ) -> None:
+        """Load the version that another predictor has applied, from all its pages. Raises UnavailableError."""
+        version = self._start_version(header, pages)
+        if stripes:
+            await self._loaders[version.catalog.promoted_id].load_copied_sum(version, stripes)
+
+    async def encode_applied_sum(self) -> list[EncodedStripe]:
+        """Return the `stripes` of a VersionCopy."""
+        return await self._loaders[self.promoted.id].encode_sum(self.promoted.ensemble) if self.promoted else []
+
+    def _start_version(self, header: VersionHeader, pages: Mapping[int, VoterPage]) -> CommittedVersion:
+        all_pages = self._latest.pages | {index: pages[index] for index in self.list_changed_pages(header)}
         catalog = add_missing_catalog(header.catalog, self._specification)
         version = CommittedVersion(
             header.version, catalog, dict(enumerate(header.page_versions)), all_pages, header.threshold
         )
-        if not is_skipped:
+        if version.version > self._latest.version:
             self._latest = version
         # The promoted ensemble starts first, because acknowledgments wait for it.
         for definition in sorted(catalog.ensembles, key=lambda item: item.id != catalog.promoted_id):
@@ -160,7 +182,7 @@ class VersionLoader:
                     self._report_failure,
                 )
             self._loaders[definition.id].add_version(version, definition)
-        return True
+        return version
 
     def prefetch_models(self, update: VersionUpdate) -> None:
         """Start to load the models that the leader is about to commit."""
@@ -172,6 +194,7 @@ class VersionLoader:
     def release_unused_models(self) -> None:
         for loader in self._loaders.values():
             loader.release_unused_models()
+            loader.start_loads()
 
     def _record_load(self, ensemble_id: int, version: CommittedVersion, ensemble: ServedEnsemble) -> None:
         catalog, previous = version.catalog, self._loaded.get(ensemble_id)
@@ -193,7 +216,7 @@ class VersionLoader:
             tuple(thresholds),
         )
         loads = self._unapplied.setdefault(ensemble_id, {})
-        loads[version.version] = LoadedEnsemble(ensemble_id, served, ensemble), catalog
+        loads[version.version] = LoadedEnsemble(ensemble_id, served, ensemble), version
         if ensemble_id == catalog.promoted_id:
             self._lease.record_load(version.version)
         for old_version in sorted(loads)[:-MAX_INACTIVE_VERSION_COUNT]:
@@ -210,10 +233,10 @@ class VersionLoader:
         """No ensemble answers from a version above `applied_version`, which the grantors may not know (I7)."""
         for ensemble_id, loads in self._unapplied.items():
             for version in sorted(item for item in loads if item <= applied_version):
-                loaded, catalog = loads.pop(version)
+                loaded, committed = loads.pop(version)
                 self._loaded[ensemble_id] = loaded
-                if ensemble_id == catalog.promoted_id and version == applied_version:
-                    self.promoted, self.catalog = loaded, catalog
+                if ensemble_id == committed.catalog.promoted_id and version == applied_version:
+                    self.promoted, self.catalog, self.applied = loaded, committed.catalog, committed
         self._lease.apply_version(applied_version)
         self._close_deleted_ensembles()
         _call_listeners(self.progress_listeners)

@@ -11,6 +11,7 @@ started always ends.
 import asyncio
 import contextlib
 import logging
+from collections import Counter
 from collections.abc import Iterator, Mapping
 from typing import NamedTuple
 
@@ -58,6 +59,9 @@ class PartialSums:
         )
         self._slots = asyncio.Semaphore(max(MAX_SUM_BYTES // max(layout.sum_bytes, 1), 1))
         self._cold_sum: asyncio.Task[PartialSum] | None = None
+        # Of the first cold sum, on the event loop's clock.
+        self.first_start_time: float | None = None
+        self.first_end_time: float | None = None
 
     def close(self) -> None:
         if self._cold_sum:
@@ -67,9 +71,14 @@ class PartialSums:
         key = StripeId(stripe_id.voters, 0, stripe_id.count)
         return (await self.cache.get_result(key, lambda: self._compute_sum(key))).stripes[stripe_id.index]
 
+    def is_sum_cold(self, voters: VoterSet) -> bool:
+        return len(voters) >= MIN_COLD_VOTER_COUNT and not self._list_near_keys(voters)
+
     async def _compute_sum(self, key: StripeId) -> PartialSum:
-        while len(key.voters) >= MIN_COLD_VOTER_COUNT and not self._list_near_keys(key.voters):
+        while self.is_sum_cold(key.voters):
             if self._cold_sum is None:
+                if self.first_start_time is None:
+                    self.first_start_time = asyncio.get_running_loop().time()
                 self._cold_sum = asyncio.create_task(self._build_sum(key))
                 self._cold_sum.add_done_callback(self._end_cold_sum)
                 return await asyncio.shield(self._cold_sum)
@@ -77,7 +86,7 @@ class PartialSums:
         return self.cache.find_result(key) or await self._build_sum(key)
 
     def _end_cold_sum(self, task: asyncio.Task[PartialSum]) -> None:
-        self._cold_sum = None
+        self._cold_sum, self.first_end_time = None, self.first_end_time or task.get_loop().time()
         discard_peer_error(task)
 
     async def _build_sum(self, key: StripeId) -> PartialSum:
@@ -95,7 +104,9 @@ class PartialSums:
             # After a failed read, the version without the unreadable models needs exactly this sum.
             partial_sum = self.cache.store_result(readable_key, PartialSum(accumulators, stripes))
         if unreadable_voters:
-            raise UnreadableModelsError.from_keys(voter.reference.key for voter in unreadable_voters)
+            # The caller counts how often it gets each key. No substitute need confirm what every store has answered.
+            counts = {voter: REPLICA_COUNT if self._models.is_model_lost(voter) else 1 for voter in unreadable_voters}
+            raise UnreadableModelsError.from_keys(voter.reference.key for voter in Counter(counts).elements())
         return partial_sum
 
     def _drop_superseded_sums(self, voters: VoterSet) -> None:

@@ -28,15 +28,19 @@ from expunge.services.plug_ins.serving_messages import ModelDescription
 from expunge.services.reducer.known_voters import KnownVoters
 from expunge.services.reducer.model_relay import ModelRelay
 from expunge.services.reducer.sum_service import SumService
+from expunge.services.reducer.version_relay import VersionRelay
 from expunge.services.store.concurrency import repeat_forever, run_until_stopped
 from expunge.services.sums.prefetch import PREFETCH_TIMEOUT_SECONDS
 from expunge.services.sums.protocol import (
     EncodedStripe,
     GetClusterLayout,
     GetModelPiece,
+    GetServedVersion,
     GetSum,
+    PollVersionRequests,
     PrefetchModel,
     ReduceStripe,
+    SendServedVersion,
     SumModels,
     SumPart,
     VoterSet,
@@ -67,7 +71,10 @@ class Reducer:
         self._descriptions: dict[int, asyncio.Task[ModelDescription]] = {}
         # A lagging predictor asks for swept models, whose reads must not keep the slots from those of other sums.
         self._objects = open_object_store(settings, pool, trusts_sweeps=True)
-        self._models: ModelReader[Buffer] = ModelReader(self._objects.get, MAX_CACHED_MODEL_BYTES)
+        # A bucket's answer may be due to this node's settings.
+        self._models: ModelReader[Buffer] = ModelReader(
+            self._objects.get, MAX_CACHED_MODEL_BYTES, trusts_losses=cluster.s3 is None
+        )
         self._ledger = NodeLedger(pool, open_quorum_view(settings), None)
         self._entries = EntryCache(self._ledger)
         self._reducers = ReducerClient(pool, cluster.nodes)
@@ -75,15 +82,19 @@ class Reducer:
         self._relay = ModelRelay(settings.node.name, self._models, self._reducers)
         # By ensemble id. A plug-in takes seconds to load, so it is described only once a request needs it.
         self._services: ResultCache[int, SumService] = ResultCache(2 * MAX_ENSEMBLE_COUNT, MAX_ENSEMBLE_COUNT)
+        versions = VersionRelay()
         predictor_handlers: dict[type[Request[Any]], Handler] = {
             GetSum: self._get_sum,
             GetModelPiece: self._get_model_piece,
+            GetServedVersion: versions.get_version,
         }
         handlers: dict[type[Request[Any]], Handler] = {
             **predictor_handlers,
             ReduceStripe: self._reduce_stripe,
             SumModels: self._sum_models,
             PrefetchModel: self._prefetch_model,
+            PollVersionRequests: versions.wait_for_request,
+            SendServedVersion: versions.forward_reply,
             ReadCachedAncestors: self._entries.read_ancestors,
         }
         self._server = create_internal_server(settings, handlers)
@@ -162,7 +173,7 @@ class Reducer:
         return await service.reduce_stripe(named, request.index, request.count, request.source)
 
     async def _sum_models(self, request: SumModels) -> EncodedStripe:
-        return await (await self._find_service(request.stripe_id.voters)).sum_models(request.stripe_id)
+        return await (await self._find_service(request.stripe_id.voters)).sum_models(request)
 
     async def _find_service(self, voters: VoterSet) -> SumService:
         """All `voters` belong to one ensemble, and the key of each names its shard."""

@@ -21,6 +21,7 @@ from expunge.models.weights import Buffer
 from expunge.services.model_reads import ModelReader
 from expunge.services.reducer.known_voters import KnownVoters, NamedVoters, VoterPartitioner
 from expunge.services.reducer.partial_sums import PartialSums
+from expunge.services.reducer.substitute import Substitute
 from expunge.services.sums.protocol import (
     EncodedStripe,
     ReduceStripe,
@@ -40,6 +41,7 @@ from expunge.services.sums.stripes import (
     encode_stripe,
     run_arithmetic,
 )
+from expunge.transport.peer_table import PeerState
 
 # The served version, the next one, an announced group, and a fence.
 CACHED_VERSION_COUNT = 4
@@ -68,6 +70,7 @@ class SumService:
         self._partitioner = VoterPartitioner(reducers)
         self._layout = StripeLayout(fusion)
         self._partial_sums = PartialSums(fusion, self._layout, models)
+        self._substitute = Substitute(node_name, self._partial_sums, self._layout, models, reducers)
         # By the id of the part.
         self._parts: ResultCache[StripeId, list[EncodedStripe]] = ResultCache(
             CACHED_VERSION_COUNT,
@@ -136,8 +139,8 @@ class SumService:
         stripe_id = StripeId(named.voters, index, count)
         return await self._stripes[source].get_result(stripe_id, lambda: compute_stripe(named, stripe_id))
 
-    async def sum_models(self, stripe_id: StripeId) -> EncodedStripe:
-        return await self._encode_stripe(await self._partial_sums.get_stripe(stripe_id))
+    async def sum_models(self, request: SumModels) -> EncodedStripe:
+        return await self._encode_stripe(await self._substitute.get_stripe(request))
 
     async def _gather_stripes(self, named: NamedVoters, part_index: int) -> list[EncodedStripe]:
         rows = self._reducers.rows
@@ -232,10 +235,12 @@ class SumService:
         """
 
         async def fetch_partial_stripe(node: NodeConfig, owned: NamedVoters) -> EncodedStripe | Stripe:
-            partial_id = StripeId(owned.voters, stripe_id.index, stripe_id.count)
+            owner = self._reducers.nodes.get(rankings[owned][0], node)
+            has_owner_failed = self._reducers.pool.peers.get_state(owner, "reducer") is PeerState.FAILED
+            request = SumModels(StripeId(owned.voters, stripe_id.index, stripe_id.count), has_owner_failed)
             if node.name == self._node_name:
-                return await self._partial_sums.get_stripe(partial_id)
-            return await self._reducers.call_reducer(node, SumModels(partial_id))
+                return await self._substitute.get_stripe(request)
+            return await self._reducers.call_reducer(node, request)
 
         parts = self._partitioner.list_owned_voters(named)
         rankings = {owned: self._reducers.rank_reducers(f"models-{name}", name) for name, owned in parts.items()}

@@ -8,9 +8,9 @@ from enum import IntEnum
 
 from expunge.catalog import Catalog
 from expunge.errors import NotFoundError
-from expunge.formats import Message, Voter
+from expunge.formats import Message, VersionHeader, Voter, VoterPage
 from expunge.protocol import PlacedNode, Request
-from expunge.transport.rpc import BulkRead
+from expunge.transport.rpc import BulkRead, BulkRequest
 
 VoterSet = frozenset[Voter]
 
@@ -101,9 +101,49 @@ class PrefetchModel(Request[None], frozen=True):
 
 
 class SumModels(BulkRead[EncodedStripe], frozen=True):
-    """Return a stripe of a partial sum, which the reducer computes from the models without calling other reducers."""
+    """Return a stripe of a partial sum, which the reducer computes from the models, or gets from their owner."""
 
     stripe_id: StripeId
+    # If true, the caller has failed to reach the voters' owner, which is otherwise only late or has sent an error.
+    has_owner_failed: bool = False
+    # If true, the reducer calls no other, even if it knows other members than the caller.
+    is_forwarded: bool = False
+
+
+class VersionCopy(Message, frozen=True):
+    """The applied version of a predictor that holds a lease."""
+
+    header: VersionHeader
+    # Those whose page version is not that of the request.
+    pages: dict[int, VoterPage]
+    # Of the header and the voters of all pages.
+    digest: bytes
+    # The promoted ensemble's sum. It is empty unless that is fused, and has one part.
+    stripes: list[EncodedStripe]
+
+
+class GetServedVersion(BulkRead[VersionCopy | None], frozen=True):
+    """From cluster version 2. The reply is None unless an idle predictor of the node serves `min_version` or later."""
+
+    min_version: int
+    # By index, of the pages that the caller has.
+    page_versions: dict[int, int]
+
+
+class ForwardedRequest(Message, frozen=True):
+    request_id: int
+    request: GetServedVersion
+
+
+class PollVersionRequests(Request[ForwardedRequest | None], frozen=True):
+    """From cluster version 2. A predictor's long poll at its node's reducer."""
+
+
+class SendServedVersion(BulkRequest[None], frozen=True):
+    """A predictor's reply to a ForwardedRequest."""
+
+    request_id: int
+    copy: VersionCopy | None
 
 
 class ClusterLayout(Message, frozen=True):

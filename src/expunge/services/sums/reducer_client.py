@@ -28,19 +28,22 @@ logger = logging.getLogger(__name__)
 
 Item = TypeVar("Item", bound=Hashable)
 Result = TypeVar("Result")
-# Its list has one result, or none after an error.
-_Call = asyncio.Task[list[Result]]
+# Its list has one result, or none if the call has found lost models. It is None after any other error.
+_Call = asyncio.Task[list[Result] | None]
 
 # A call is late after this multiple of the median duration in its round, plus this time for each of its levels.
 STRAGGLER_RATIO = 2
 STRAGGLER_SECONDS = 0.3
-# While most calls of a round are unanswered, they are late after this time for each level, plus that of summing one
-# node's models at this rate.
+# Without a median, a call is late after this time for each level, plus that of summing one node's models at this rate.
+# In a round with more calls than this, none is late while most are unanswered.
+MAX_TIMED_CALL_COUNT = 2
 LEVEL_TIMEOUT_SECONDS = 1.5
 MIN_SUMMED_BYTES_PER_SECOND = 50e6
 # An owner with a changed model may take this much longer than one without, which matters only for large models.
 MIN_READ_BYTES_PER_SECOND = 25e6
+# A ping's interval and timeout grow to this share of its call's age, so that an overload causes few pings and misses.
 PING_INTERVAL_SECONDS = 0.2
+PING_TO_CALL_TIME_RATIO = 0.5
 CALL_TIMEOUT_SECONDS = 60
 # Each stripe costs a call to every node of a row.
 MAX_STRIPE_COUNT = 16
@@ -126,7 +129,8 @@ class ReducerClient:
         """Return results of `process_items` that cover each key of `rankings` exactly once.
 
         An item goes to the first node of its ranking that is not avoided, and to REPLICA_COUNT nodes at most. Raises
-        UnreadableModelsError if a majority of those could not read a model, and otherwise UnavailableError.
+        UnreadableModelsError if a majority of those could not read a model, or one has found it lost, and otherwise
+        UnavailableError.
 
         With `is_late_by_itself`, a call is a straggler although no other has succeeded. That suits a single call whose
         repetition causes no new partial sum.
@@ -137,7 +141,10 @@ class ReducerClient:
         timeout_seconds = level * (LEVEL_TIMEOUT_SECONDS + node_bytes / MIN_SUMMED_BYTES_PER_SECOND)
         timeout_seconds = straggler_seconds if is_late_by_itself else timeout_seconds
         distribution = _Distribution(self, process_items, straggler_seconds, timeout_seconds)
-        return await distribution.run_round(rankings, min(REPLICA_COUNT, len(self.nodes)))
+        results = await distribution.run_round(rankings, min(REPLICA_COUNT, len(self.nodes)))
+        if distribution.lost_keys:
+            raise UnreadableModelsError.from_keys(distribution.lost_keys)
+        return results
 
 
 class _Distribution(Generic[Item, Result]):
@@ -157,6 +164,8 @@ class _Distribution(Generic[Item, Result]):
         self._timeout_seconds = timeout_seconds
         # The number of calls that could not read a model, by its key.
         self._unreadable_counts: Counter[str] = Counter()
+        # The keys that one call has listed several times, because every store lacks them. That call is not repeated.
+        self.lost_keys: set[str] = set()
         self._last_error = "no answer"
 
     async def run_round(self, rankings: Mapping[Item, Sequence[str]], round_count: int) -> list[Result]:
@@ -165,7 +174,7 @@ class _Distribution(Generic[Item, Result]):
         calls = {name: asyncio.create_task(self._call_node(name, items)) for name, items in assignments.items()}
         try:
             await self._wait_for_calls(calls, is_last_round=round_count == 1)
-            results = [result for call in calls.values() if call.done() for result in call.result()]
+            results = [result for call in calls.values() if call.done() for result in call.result() or ()]
             if not (open_calls := {name: call for name, call in calls.items() if not _has_succeeded(call)}):
                 return results
             if round_count == 1 or max(self._unreadable_counts.values(), default=0) >= REPLICA_COUNT:
@@ -201,14 +210,18 @@ class _Distribution(Generic[Item, Result]):
             assignments[name].append(item)
         return {name: frozenset(items) for name, items in assignments.items()}
 
-    async def _call_node(self, name: str, items: frozenset[Item]) -> list[Result]:
+    async def _call_node(self, name: str, items: frozenset[Item]) -> list[Result] | None:
         try:
             return [await self._process_items(self._nodes[name], items)]
         except UnreadableModelsError as error:
-            self._unreadable_counts.update(error.list_keys())
+            counts = Counter(error.list_keys())
+            if lost_keys := [key for key, count in counts.items() if count > 1]:
+                self.lost_keys.update(lost_keys)
+                return []
+            self._unreadable_counts.update(counts)
         except ExpungeError as error:
             self._last_error = f"{name}: {error}"
-        return []
+        return None
 
     async def _wait_for_calls(self, calls: Mapping[str, _Call[Result]], is_last_round: bool) -> None:
         """Return when every call has ended, has missed a ping, or is late.
@@ -217,14 +230,16 @@ class _Distribution(Generic[Item, Result]):
         """
         loop = asyncio.get_running_loop()
         start_time = loop.time()
-        deadline = start_time + self._timeout_seconds
+        deadline = start_time + (self._timeout_seconds if len(calls) <= MAX_TIMED_CALL_COUNT else CALL_TIMEOUT_SECONDS)
         watches = {asyncio.create_task(self._watch_call(self._nodes[name], call)) for name, call in calls.items()}
         try:
             while watches:
                 success_count = sum(map(_has_succeeded, calls.values()))
-                if 2 * success_count >= len(calls):
-                    straggler_seconds = STRAGGLER_RATIO * (loop.time() - start_time) + self._straggler_seconds
-                    deadline = min(deadline, start_time + straggler_seconds)
+                if 2 * len(watches) <= len(calls):
+                    margin_seconds = (
+                        self._straggler_seconds if 2 * success_count >= len(calls) else self._timeout_seconds
+                    )
+                    deadline = min(deadline, start_time + STRAGGLER_RATIO * (loop.time() - start_time) + margin_seconds)
                 has_failure = success_count + len(watches) < len(calls)
                 timeout_seconds = deadline - loop.time() if has_failure or not is_last_round else None
                 ended, watches = await asyncio.wait(watches, timeout=timeout_seconds, return_when=FIRST_COMPLETED)
@@ -235,8 +250,11 @@ class _Distribution(Generic[Item, Result]):
 
     async def _watch_call(self, node: NodeConfig, call: _Call[Result]) -> None:
         """Return when `call` has ended, or `node` has missed a ping."""
-        while not (await asyncio.wait([call], timeout=PING_INTERVAL_SECONDS))[0]:
-            ping = asyncio.create_task(self._pool.send_ping(get_address(node, "reducer")))
+        loop = asyncio.get_running_loop()
+        start_time, seconds = loop.time(), 0.0
+        while not (await asyncio.wait([call], timeout=max(PING_INTERVAL_SECONDS, seconds)))[0]:
+            seconds = PING_TO_CALL_TIME_RATIO * (loop.time() - start_time)
+            ping = asyncio.create_task(self._pool.send_ping(get_address(node, "reducer"), seconds))
             await asyncio.wait([call, ping], return_when=FIRST_COMPLETED)
             if ping.done() and not ping.result():
                 return
@@ -250,7 +268,7 @@ class _Distribution(Generic[Item, Result]):
         try:
             await asyncio.wait([next_round, late_calls], return_when=FIRST_COMPLETED)
             if not next_round.done() and all(map(_has_succeeded, calls.values())):
-                return [result for call in calls.values() for result in call.result()]
+                return [result for call in calls.values() for result in call.result() or ()]
             results = await next_round
         finally:
             _cancel_tasks([next_round, late_calls])
@@ -262,13 +280,13 @@ class _Distribution(Generic[Item, Result]):
 
     def _create_error(self) -> ExpungeError:
         required_count = compute_quorum_size(len(self._nodes))
-        if keys := [key for key, count in self._unreadable_counts.items() if count >= required_count]:
+        if keys := self.lost_keys | {key for key, count in self._unreadable_counts.items() if count >= required_count}:
             return UnreadableModelsError.from_keys(keys)
         return UnavailableError(f"no reducer returned the sum; {self._last_error}")
 
 
 def _has_succeeded(call: _Call[Result]) -> bool:
-    return call.done() and bool(call.result())
+    return call.done() and call.result() is not None
 
 
 def _cancel_tasks(tasks: Iterable[asyncio.Task[Any]]) -> None:
