@@ -261,7 +261,6 @@ before the split into subpackages.
 - [A short page and error documents hide a directory of a bucket](bugs/s3-short-page-hides-directory.md)
 - [A restore revives erased users while `archive_pointer_missing` lasts](bugs/restore-misses-archive-without-pointer.md)
 - [A plug-in's undeclared file changes, and one version gives two scores](bugs/plug-in-undeclared-file-changes-scores.md)
-- [nginx writes an oversized chunked body to disk](bugs/nginx-writes-chunked-body-to-disk.md)
 - [One new machine beside an unmounted archive founds its cluster again](bugs/new-machine-misses-unmounted-archive.md)
 - [Exports, large ingests, gRPC calls and waves take gigabytes without a refusal](bugs/memory-has-no-bound.md)
 - [After hundreds of medium lists, each leader stalls and is deposed](bugs/leader-stalls-on-purged-lists.md)
@@ -282,6 +281,7 @@ before the split into subpackages.
 - [Without a leader, a restarted predictor waits if the metadata store lacks the active version](bugs/serving-store-lacks-active-version.md)
 - [A third copy that is still being written makes the health `degraded`](bugs/status-copy-in-flight-degrades.md)
 - [On a slow link, a replaced node's trainers delay its readiness](bugs/store-trainers-delay-catch-up.md)
+- [An item's result quotes an unknown key](bugs/item-result-quotes-unknown-key.md)
 
 ## Stated limits
 
@@ -861,3 +861,5 @@ No program can decide these cases. Each entry has the argument.
 - [A late model drops an unrelated shard](bugs/serving-late-model-drops-unrelated-shard.md)
 - [A predictor whose sums are late is left behind, and refuses requests](bugs/serving-late-sums-refuse-requests.md)
 - [After a crash of all nodes on saturated CPUs, no first sum finishes](bugs/serving-saturated-reducers-never-finish.md)
+- [nginx writes an oversized chunked body to disk](bugs/nginx-writes-chunked-body-to-disk.md)
+- [The token for a worker's predictor could read metrics](bugs/derived-token-reads-metrics.md)

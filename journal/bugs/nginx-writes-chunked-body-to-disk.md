@@ -1,27 +1,13 @@
 # nginx writes an oversized chunked body to disk
 
-Status: open.
+**Found by** the independent, model-run test of guards and alarms.
 
-## Found by
+**How it showed.** Before its 413, nginx wrote 268 MB of message text to an unlinked file in `client_body_temp_path`.
 
-The independent, model-run test of guards and alarms.
+**Cause.** `deploy/nginx.conf` made the buffer as large as the limit, but the buffer also holds the chunks' framing, which the limit does not count.
 
-## How it showed
+**Fix.** The buffer has a margin of a sixteenth. No margin is enough for tiny chunks or long chunk extensions, so `client_body_temp_path` is also on `/run`, a tmpfs. Refusing chunked bodies would have broken streaming clients.
 
-Before its 413, nginx wrote 268 MB of message text to an unlinked file in `client_body_temp_path`.
+**Cost.** Up to 16 MiB more for each large request. Where `/run` is no tmpfs, as in some containers, the operator must mount one.
 
-The same test saw three smaller leaks once, which have no test. An item's `reason` quotes an unknown key, which can be an id. The predict-only token that is derived from a token with the monitor scope reads `/metrics`. With two predictor processes, counters stay in `/dev/shm` after the stop.
-
-## Cause
-
-`deploy/nginx.conf` makes the buffer as large as the limit, but the buffer also holds the chunks' framing.
-
-## Proposed fix
-
-A margin in the buffer, and `client_body_temp_path` on a tmpfs.
-
-No fix was attempted, for lack of time.
-
-## Tests
-
-- `tests/deploy/test_nginx_chunked_bodies.py::test_oversized_chunked_body_reaches_no_temporary_file`
+**Tests.** Both of `tests/deploy/test_nginx_chunked_bodies.py`, which fail without the fix.

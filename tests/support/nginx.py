@@ -8,11 +8,14 @@ from tests.support.machines import DEPLOY_DIRECTORY
 from tests.support.waiting import wait_until
 
 RECORD_COUNT = 2000
+# This subdirectory replaces /run/expunge-nginx, which only root can create.
+TMPFS_DIRECTORY_NAME = "tmpfs"
 
 
 @contextmanager
 def run_nginx(directory, port, http_config):
     paths = [f"{name}_temp_path {directory / name};" for name in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi")]
+    http_config = http_config.replace("/run/expunge-nginx", str(directory / TMPFS_DIRECTORY_NAME))
     (directory / "nginx.conf").write_text(f"""
         daemon off; master_process off; pid {directory}/pid; error_log {directory}/error.log warn; events {{}}
         http {{ access_log off; {" ".join(paths)}\n{http_config} }}

@@ -4,5 +4,5 @@ import hmac
 
 
 def derive_prediction_token(token: str) -> str:
-    """Return a token that only predictors accept, and only while they accept `token`. It has no admin scope."""
+    """Return a token that only predictors accept, and only while they accept `token`. It can only predict."""
     return hmac.digest(token.encode(), b"expunge prediction token", "sha256").hex()

@@ -45,10 +45,10 @@ def compute_gateway_digests(secrets: Secrets) -> TokenDigests:
 
 
 def compute_predictor_digests(secrets: Secrets) -> TokenDigests:
-    """A predictor also accepts the token that the SDK derives from each, which never has the admin scope."""
+    """A predictor also accepts the token that the SDK derives from each, which has at most the predict scope."""
     digests = compute_gateway_digests(secrets)
     for token, caller in iterate_tokens(secrets):
-        scopes: tuple[Scope, ...] = tuple("predict" if scope == "admin" else scope for scope in caller.scopes)
+        scopes: tuple[Scope, ...] = ("predict",) if caller.has_scope("predict") else ()
         digests[_compute_digest(derive_prediction_token(token).encode())] = Caller(caller.name, scopes)
     return digests
 
@@ -67,7 +67,6 @@ class Authorizer:
         if caller is None:
             raise UnauthorizedError("the request needs the header 'Authorization: Bearer TOKEN' with a valid token")
         if not caller.has_scope(scope):
-            raise ForbiddenError(
-                f"this route needs the {scope} scope, and the token has the {' and the '.join(caller.scopes)} scope"
-            )
+            granted_scopes = " and ".join(f"the {name}" for name in caller.scopes) or "no"
+            raise ForbiddenError(f"this route needs the {scope} scope, and the token has {granted_scopes} scope")
         return caller

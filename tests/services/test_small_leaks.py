@@ -1,0 +1,37 @@
+"""What a derived token may read, and what an item's result quotes."""
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from expunge.api import RecordKey
+from expunge.client.prediction_tokens import derive_prediction_token
+from expunge.cluster.credentials import generate_secrets
+from expunge.config import NamedToken
+from expunge.data.records.json_items import create_item_error, create_item_results
+from expunge.errors import ForbiddenError
+from expunge.services.authorization import Authorizer, compute_predictor_digests
+
+TOKEN = "t" * 32
+
+
+@pytest.mark.parametrize("scopes", [("monitor",), ("monitor", "predict"), ("admin",)])
+def test_derived_token_has_at_most_the_predict_scope(scopes):
+    secrets = replace(generate_secrets(), named_tokens={"name": NamedToken(scopes=scopes, values=(TOKEN,))})
+    authorizer = Authorizer(lambda: compute_predictor_digests(secrets))
+    header = f"Bearer {derive_prediction_token(TOKEN)}".encode()
+    authorizer.check_scope(f"Bearer {TOKEN}".encode(), "monitor")
+    with pytest.raises(ForbiddenError):
+        authorizer.check_scope(header, "monitor")
+    if scopes == ("monitor",):
+        with pytest.raises(ForbiddenError, match="has no scope"):
+            authorizer.check_scope(header, "predict")
+    else:
+        assert authorizer.check_scope(header, "predict").name == "name"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/item-result-quotes-unknown-key.md")
+def test_result_of_an_item_does_not_quote_its_unknown_key():
+    with pytest.raises(msgspec.ValidationError) as error:
+        msgspec.json.decode(b'{"user4711": "message"}', type=RecordKey)
+    assert b"user4711" not in msgspec.json.encode(create_item_results(1, {0: create_item_error(0, str(error.value))}))
