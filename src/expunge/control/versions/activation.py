@@ -3,7 +3,8 @@
 A commit obliges no predictor. The leader *offers* one committed version at a time, which the predictors load while they
 serve the last one, and activates it once half of them hold it. A version that most cannot load therefore stops nobody.
 If each predictor loaded whichever version was the latest, they would skip different ones, and under a stream of
-versions no half would ever hold the same (journal/decisions/leases-from-memory.md).
+versions no half would ever hold the same (journal/decisions/leases-from-memory.md). A version that an acknowledgment
+waits for is offered beside the open offers, of which it replaces none (journal/decisions/acknowledgment-queues.md).
 
 A predictor without a lease must load the active version before the grantors require a later one. So while most are
 catching up, activations are *paced*: all of them load one version, and the reducers compute one sum
@@ -113,8 +114,11 @@ class VersionActivator:
         self.announcement = announcement
         self._sent_announcements.record_announcement(announcement.voters, announcement.first_numbers)
 
-    def advance_versions(self, due_version: int, now: float) -> None:
-        """`due_version` enforces an erasure that is near its deadline, so it must become active whoever holds it."""
+    def advance_versions(self, due_version: int, now: float, awaited_version: int = NO_VERSION) -> None:
+        """`due_version` enforces an erasure that is near its deadline, so it must become active whoever holds it.
+
+        `awaited_version` is the last committed one that enforces an unacknowledged erasure.
+        """
         expected_count = self._expected_predictor_count * (now < self._discovery_end_time)
         predictor_count = max(self._predictors.serving_count, expected_count)
         if self._committed.version > self._offer.version and (
@@ -129,6 +133,8 @@ class VersionActivator:
                 self._pacing_end_time = now + self._pacing_seconds
                 self._pacing_seconds = min(2 * self._pacing_seconds, MAX_PACING_SECONDS)
             self._activate_version(snapshot, now)
+        if awaited_version > self._offer.version and len(self._open_offers) < MAX_OFFER_COUNT and not is_paced:
+            self._offer_committed_version(now, timeout_factor=1)
         # A predictor that has outlived an earlier cluster may state a higher version than this one has.
         applied_versions = self._predictors.list_applied_versions()
         served_version = max((item for item in applied_versions if item <= self._committed.version), default=0)
@@ -161,13 +167,13 @@ class VersionActivator:
         ensemble_ids = {get_ensemble_id(parse_shard_group(key.partition("/")[0]) or 0) for key in keys}
         return get_promoted_id(self._offer.header) in ensemble_ids
 
-    def _offer_committed_version(self, now: float) -> None:
+    def _offer_committed_version(self, now: float, timeout_factor: float = 2) -> None:
         if self._committed.version > self._offer.version:
             self._offer = self._committed
             self._open_offers = [*self._open_offers, self._offer][-MAX_OFFER_COUNT:]
             self._page_log.append_value(self._offer.version, self._offer.pages)
             self._offer_end_time = now + self._offer_seconds
-            self._offer_seconds = min(2 * self._offer_seconds, MAX_OFFER_SECONDS)
+            self._offer_seconds = min(timeout_factor * self._offer_seconds, MAX_OFFER_SECONDS)
 
     def _activate_version(self, snapshot: VersionSnapshot, now: float) -> None:
         self._active = snapshot
