@@ -51,3 +51,13 @@ def test_leader_is_not_idle_during_a_commit_or_before_an_acknowledgment(schedule
     scheduler.leader.is_committing, scheduler.leader.machine.erasures.unacknowledged = is_committing, unacknowledged
     scheduler.run_timer()
     assert scheduler.run_timer() == ticks.TICK_SECONDS
+
+
+@pytest.mark.parametrize(
+    ("is_wave_running", "expected_seconds"), [(False, ticks.MAX_TICK_SECONDS), (True, ticks.TICK_SECONDS)]
+)
+def test_leader_of_many_nodes_gets_the_short_interval_only_in_a_wave(scheduler, is_wave_running, expected_seconds):
+    machine = scheduler.leader.machine
+    machine.membership.members, machine.dispatcher.conditions.is_wave_running = range(400), is_wave_running
+    scheduler.record_activity()
+    assert [scheduler.run_timer() for _ in range(3)] == [expected_seconds] * 3

@@ -14,6 +14,8 @@ from expunge.services.pacing import Pacer
 
 # The longest time between two iterations, unless the leader is idle.
 TICK_SECONDS = 0.02
+# Outside a wave, it grows with the nodes up to this limit. An iteration writes to etcd, the ledger and the archive.
+MAX_TICK_SECONDS = 0.05
 # A leader is idle once it has issued only replies for IDLE_SECONDS, and no erasure awaits its acknowledgment. A request
 # still starts an iteration at once, so the longer interval delays only timeouts (journal/decisions/ci-duration.md).
 IDLE_SECONDS = 0.5
@@ -50,7 +52,7 @@ class TickScheduler:
     def record_activity(self) -> None:
         """Call this for each command that is not a reply."""
         self._activity_time = time.monotonic()
-        self._set_iteration_timer(TICK_SECONDS)
+        self._set_iteration_timer(self._get_tick_seconds())
 
     def schedule_ticks(self) -> None:
         """Call this after each event."""
@@ -67,8 +69,17 @@ class TickScheduler:
             self._set_iteration_timer(
                 self._reserve_start(self._urgent_pacer, URGENT_INTERVAL_SECONDS_PER_NODE, TICK_SECONDS)
                 if self._is_urgent
-                else self._reserve_start(self._routine_pacer, ROUTINE_INTERVAL_SECONDS_PER_NODE, TICK_SECONDS)
+                else self._reserve_start(
+                    self._routine_pacer, ROUTINE_INTERVAL_SECONDS_PER_NODE, self._get_tick_seconds()
+                )
             )
+
+    def _get_tick_seconds(self) -> float:
+        machine = self._leader.machine
+        routine_seconds = len(machine.membership.members) * ROUTINE_INTERVAL_SECONDS_PER_NODE
+        if routine_seconds <= TICK_SECONDS or machine.dispatcher.conditions.is_wave_running:
+            return TICK_SECONDS
+        return min(routine_seconds, MAX_TICK_SECONDS)
 
     def _reserve_start(self, pacer: Pacer, seconds_per_node: float, max_seconds: float) -> float:
         """A timer that is due sooner may start the iteration, so the delay never exceeds one interval."""
@@ -88,7 +99,7 @@ class TickScheduler:
     def _start_iteration(self) -> None:
         self._is_urgent = self._is_requested = False
         self._iteration_time, self._iteration_timer = math.inf, None
-        self._set_iteration_timer(IDLE_TICK_SECONDS if self._is_idle() else TICK_SECONDS)
+        self._set_iteration_timer(IDLE_TICK_SECONDS if self._is_idle() else self._get_tick_seconds())
         self._send_tick(True)
 
     def _is_idle(self) -> bool:
