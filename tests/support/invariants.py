@@ -7,6 +7,7 @@ tests run them, and a controller does not.
 
 from collections import Counter
 
+from expunge.control.erasure.shard_references import create_references
 from expunge.control.machine import ControlMachine
 from expunge.control.state.entities import Erasure, Shard
 from expunge.control.status.shard_rows import PromotedRows, ShardRows
@@ -23,6 +24,10 @@ def check_invariants(machine: ControlMachine) -> None:
         _check_erasure(machine, erasure)
     _check_counts(machine, erasures)
     _check_attempts(machine)
+    records = [shard.record for shard in machine.shards]
+    expected_references = [create_references(item.index, item.manifest, item.model) for item in records]
+    if machine.references.list_references() != expected_references:
+        raise InvariantError("the sweep view would not list the objects of the shards' records")
 
 
 def check_status_rows(machine: ControlMachine) -> None:

@@ -94,6 +94,8 @@ class IngestTracker:
         # The batches through this number are compacted to make room. A refusal last found some left at this time.
         self._last_compacting_number = 0
         self._compaction_end_time = -math.inf
+        # Every batch that is filtered through less than this sequence has `delays_purge`.
+        self._marked_sequence = 0
         compacted_numbers = {
             key: np.array([shard.record.compacted_batch_number for shard in items])
             for key, items in shards.by_ensemble.items()
@@ -212,6 +214,7 @@ class IngestTracker:
 
     def _track_batch(self, record: BatchRecord, local_indexes: dict[int, NDArray[np.intp]], now: float) -> list[Shard]:
         batch = self.batches[record.batch.number] = UncompactedBatch(record, now)
+        self._marked_sequence = min(self._marked_sequence, record.filtered_sequence)
         if record.is_bulk:
             self._bulk_batch_count += 1
             upload_seconds = record.batch.object.reference.size / BULK_BYTES_PER_SECOND
@@ -247,7 +250,10 @@ class IngestTracker:
         excess_count = count // 2 + 1 if has_excess else 0
         excess_count = max(excess_count, bisect_right(list(self.batches), self._last_compacting_number))
         excess = list(filterfalse(attrgetter("is_excess"), islice(self.batches.values(), excess_count)))
-        unmarked = list(filterfalse(attrgetter("delays_purge"), self.batches.values())) if purge_sequence else []
+        unmarked = []
+        if purge_sequence > self._marked_sequence:
+            self._marked_sequence = purge_sequence
+            unmarked = list(filterfalse(attrgetter("delays_purge"), self.batches.values()))
         sequences = map(_get_filtered_sequence, unmarked)
         delaying = unmarked[
             : max(compress(range(1, len(unmarked) + 1), map(purge_sequence.__gt__, sequences)), default=0)

@@ -109,7 +109,6 @@ class ControlMachine:
         self.seat_disks = SeatDiskTracker(self.write_batch, stored, self.membership, self.grantors)
         self.replaced_volumes = ReplacedVolumeTracker(self.write_batch, stored, self.membership)
         self.purge = PurgeTracker(self.membership, leader_term)
-        self._references = ShardReferenceList(self.shards)
         self.unread_data = next(load_values(stored, UNREAD_DATA_KEY, protocol.UnreadData), None)
         self.unread_disks = UnreadDiskTracker(
             self.write_batch, stored, self.membership, None if config.cluster.s3 else self.unread_data
@@ -120,6 +119,7 @@ class ControlMachine:
         self.transitions = ShardTransitions(
             self.write_batch, self.shards, self.versions, self.erasures, self.ingest, self.trainers
         )
+        self.references = ShardReferenceList(self.shards, self.transitions.saved_shards)
         self.transitions.record_new_records([shard for shard in self.shards if shard.first_batch], now)
         for key in list_registration_keys(stored):  # The takeover has waited for their leases.
             self.write_batch.save(key, None)
@@ -567,7 +567,7 @@ class ControlMachine:
 
     def _create_sweep_view(self) -> SweepView:
         snapshots = [pin.snapshot for pin in self.purge.pins.values()]
-        shards = self._references.list_references()
+        shards = self.references.list_references()
         shards += [create_references(item.shard_index, item.manifest, item.model) for item in snapshots]
         audited_shards = filter(attrgetter("retained_model"), self.shards)
         shards += [create_references(item.record.index, None, item.retained_model) for item in audited_shards]

@@ -147,6 +147,8 @@ class ShardTransitions:
         self._trainers = trainers
         # An ordered set of the shards that may have become ready for a job. The dispatcher empties it.
         self.changed_shards: dict[Shard, None] = {}
+        # Those whose record has changed since the last sweep view.
+        self.saved_shards: dict[Shard, None] = {}
 
     # Work that becomes due
 
@@ -578,5 +580,5 @@ class ShardTransitions:
             shard.record.model = model
 
     def _save_shard(self, shard: Shard) -> None:
-        self.changed_shards[shard] = None
+        self.changed_shards[shard] = self.saved_shards[shard] = None
         self._write_batch.save(get_shard_key(shard.record.index), shard.record)

@@ -1,13 +1,12 @@
 """The objects that the shards reference, for the sweep view."""
 
-from itertools import compress
-from operator import attrgetter, ne
+from collections.abc import Iterable
 
+from expunge.catalog import Catalog
+from expunge.control.state.entities import Shard
 from expunge.control.state.shard_table import ShardTable
 from expunge.formats import ModelReference, ObjectReference
 from expunge.protocol import ShardReferences
-
-_get_objects = attrgetter("index", "manifest", "model")
 
 
 def create_references(index: int, manifest: ObjectReference | None, model: ModelReference | None) -> ShardReferences:
@@ -15,19 +14,21 @@ def create_references(index: int, manifest: ObjectReference | None, model: Model
 
 
 class ShardReferenceList:
-    """A store deletes what a view lacks, so each call compares every record. Bytecode runs only for a changed one."""
+    """A store deletes what a view lacks, so an entry is replaced whenever its record is saved for a commit."""
 
-    def __init__(self, shards: ShardTable) -> None:
+    def __init__(self, shards: ShardTable, saved_shards: dict[Shard, None]) -> None:
+        """`list_references` empties `saved_shards`."""
         self._shards = shards
-        self._objects: list[tuple[int, ObjectReference | None, ModelReference | None]] = []
-        self._references: list[ShardReferences] = []
+        self._saved_shards = saved_shards
+        self._catalog: Catalog | None = None
+        self._references: dict[Shard, ShardReferences] = {}
 
     def list_references(self) -> list[ShardReferences]:
-        objects = list(map(_get_objects, map(attrgetter("record"), self._shards)))
-        if len(objects) == len(self._objects):
-            for position in compress(range(len(objects)), map(ne, objects, self._objects)):
-                self._references[position] = create_references(*objects[position])
-        else:
-            self._references = [create_references(*item) for item in objects]
-        self._objects = objects
-        return self._references.copy()
+        shards: Iterable[Shard] = filter(self._references.__contains__, self._saved_shards)
+        if self._catalog is not self._shards.catalog:
+            self._catalog, self._references, shards = self._shards.catalog, {}, self._shards
+        for shard in shards:
+            record = shard.record
+            self._references[shard] = create_references(record.index, record.manifest, record.model)
+        self._saved_shards.clear()
+        return list(self._references.values())
