@@ -241,6 +241,7 @@ before the split into subpackages.
 - [The results of a group as one value](decisions/results-in-parts.md)
 - [One ledger append for a wave](decisions/one-append.md)
 - [A lagging predictor copies another's version](decisions/versions-from-peers.md)
+- [The queues in front of one acknowledgment](decisions/acknowledgment-queues.md)
 
 ## Open bugs
 

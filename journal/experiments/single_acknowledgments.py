@@ -1,4 +1,4 @@
-"""Runs `benchmarks/steady_erasures.py` of the current directory until its last acknowledgment, and prints the stages."""
+"""Runs `benchmarks/steady_erasures.py` of the current directory until the last acknowledgment. Prints the stages."""
 
 import contextlib
 import sys
