@@ -6,6 +6,7 @@ and one that is near another costs half. The arguments are those of `leader_mode
 
 import argparse
 import asyncio
+import os
 import random
 import statistics
 import sys
@@ -15,6 +16,7 @@ from pathlib import Path
 from types import SimpleNamespace
 
 import leader_model
+import msgspec
 import numpy as np
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
@@ -29,8 +31,9 @@ DEFAULTS = {"shards": 4096, "nodes": 48, "slots": 384, "records": 15_000.0, "era
 DEFAULTS |= {"compute": 0.25, "latency": 0.1, "spread": 0.2, "hop": 0.01, "wave_at": 6.0}
 DEFAULTS |= {"sum_base": 0.5, "sum_change": 0.0003, "delta": 0.08, "commit": 0.015, "commit_rate": 6e6}
 leader_model.REQUEST_ID_COUNT = 50_000
-PREDICTOR_COUNT, SEED_COUNT = 6, 10
+PREDICTOR_COUNT = 6
 MEAN_DELAY_SECONDS, CACHED_SUM_SECONDS = 0.02, 0.04
+LINK_RATE, MAX_SECONDS = 60e6, 30
 FUSION = SimpleNamespace(
     create_accumulators=lambda: {"sums": np.zeros(100, np.int64)},
     add_terms=lambda *_: None,
@@ -119,18 +122,22 @@ class Predictor:
         await asyncio.sleep(random.expovariate(1 / MEAN_DELAY_SECONDS))
         reply = asyncio.get_running_loop().create_future()
         self._cluster.send_request(poll, reply.set_result)
-        return await reply
+        # The leader's link sends the same reply to every node.
+        link_seconds = len(msgspec.msgpack.encode(update := await reply)) * self._cluster.options.nodes / LINK_RATE
+        await asyncio.sleep(random.random() * link_seconds)
+        return update
 
 
 async def run_wave(options):
     cluster = Cluster(options)
     reducers = Reducers(cluster)
-    ensemble_loader.load_ensemble_model = sum_loader.decode_weights = sum_loader.verify_checksums = lambda *_: None
+    sum_loader.decode_weights = sum_loader.verify_checksums = lambda *_: None
     sum_loader.compute_checksum = lambda _: 0
-    ensemble_loader.EnsembleLoader._create_loader = lambda *_: SumLoader(cluster, reducers)
+    ensemble_loader.EnsembleLoader._create_built_in_loader = lambda *_: SumLoader(cluster, reducers)
     predictors = [Predictor(cluster, index, asyncio.get_running_loop()) for index in range(PREDICTOR_COUNT)]
     cluster.machine.grantors.get_enforced_version = lambda: min(item.lease.applied_version for item in predictors)
     cluster.start_load()
+    cluster.call_later(MAX_SECONDS, asyncio.current_task().cancel)
     while len(cluster.durations["wave", "retrained"]) < options.wave // leader_model.REQUEST_ID_COUNT:
         await asyncio.sleep(0.1)
     await asyncio.sleep(1)
@@ -154,8 +161,10 @@ def main():
     for name, (default, help_text) in leader_model.FLAGS.items():
         default = DEFAULTS.get(name, default)
         parser.add_argument("--" + name.replace("_", "-"), type=type(default), default=default, help=help_text)
-    with ProcessPoolExecutor(5) as pool:
-        results = list(pool.map(partial(measure_tail, parser.parse_args()), range(SEED_COUNT)))
+    parser.add_argument("--seed-count", type=int, default=10)
+    options = parser.parse_args()
+    with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as pool:
+        results = list(pool.map(partial(measure_tail, options), range(options.seed_count)))
     print("mean wave, tail, single:", [round(statistics.mean(column), 2) for column in zip(*results, strict=True)])
 
 

@@ -23,8 +23,6 @@ class StageTracer:
     def __init__(self, now: float) -> None:
         # The machine keeps this current.
         self.now = now
-        # For each erasure that is partly retrained, the finish and the start of its last job to finish.
-        self._last_job_times: dict[Erasure, tuple[float, float]] = {}
         self._counts: Counter[tuple[bool, str]] = Counter()
         self._seconds: defaultdict[tuple[bool, str], float] = defaultdict(float)
 
@@ -40,15 +38,18 @@ class StageTracer:
                 erasure, stage, erasure.acknowledgment_stage_time, self.now
             )
 
-    def record_job(self, erasure: Erasure, attempt: Attempt) -> None:
-        """The model of `attempt` is published in this iteration, and `erasure` needs it."""
-        if (times := self._last_job_times.get(erasure)) is None or attempt.finish_time > times[0]:
-            self._last_job_times[erasure] = attempt.finish_time, attempt.start_time
+    def record_job(self, erasures: Iterable[Erasure], attempt: Attempt) -> None:
+        """The model of `attempt` is published in this iteration, and `erasures` need it."""
+        finish_time = attempt.finish_time
+        for erasure in erasures:
+            if finish_time > erasure.last_finish_time:
+                erasure.last_finish_time, erasure.last_start_time = finish_time, attempt.start_time
 
     def record_publication(self, erasure: Erasure) -> None:
         """`erasure` needs no further model."""
-        if times := self._last_job_times.pop(erasure, None):
-            for stage, end_time in ("slot", times[1]), ("job", times[0]), ("publication", self.now):
+        if erasure.last_finish_time > -math.inf:
+            end_times = {"slot": erasure.last_start_time, "job": erasure.last_finish_time, "publication": self.now}
+            for stage, end_time in end_times.items():
                 erasure.retrain_stage_time = self._add_stage(erasure, stage, erasure.retrain_stage_time, end_time)
 
     def record_serving(self, erasure: Erasure) -> None:

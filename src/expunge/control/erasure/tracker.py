@@ -11,7 +11,7 @@ If the deadline passes during step 2 of an acknowledgment, steps 1 and 2 are rep
 import itertools
 import math
 from collections import deque
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 from typing import Any
 
@@ -27,12 +27,13 @@ from expunge.control.scheduler import get_countdown_seconds
 from expunge.control.state.entities import (
     Erasure,
     ErasureRecord,
+    ResultTotal,
     Shard,
     create_erasure_record,
     encode_shard_indexes,
     get_erasure_key,
 )
-from expunge.control.state.results import ResultWriter, merge_results
+from expunge.control.state.results import ResultWriter, merge_results, update_totals
 from expunge.control.state.shard_table import ShardTable
 from expunge.control.state.write_batch import WriteBatch, load_values
 from expunge.control.versions.acknowledgment import Requirement
@@ -75,7 +76,7 @@ class ErasureTracker:
         self._shards = shards
         self._cipher = RouteCipher(tombstone_key)
         self._result_cipher = ResultCipher(tombstone_key)
-        self._results = ResultWriter(write_batch)
+        self._results = ResultWriter(write_batch, shards)
         self._admitted: list[Erasure] = []
         self._newly_enforced: list[Erasure] = []
         self._newly_trained: list[Erasure] = []
@@ -260,6 +261,7 @@ class ErasureTracker:
         return erasures
 
     def add_results(self, results: Iterable[ShardResult], weights_digest: bytes) -> None:
+        indexes = self._restored_indexes
         for result in results:
             # A trainer also reports the erasures that finished before a restore.
             if erasure := self.unfinished.get(result.erasure_id):
@@ -267,7 +269,7 @@ class ErasureTracker:
                 if result.ensemble_id != LISTED_ENSEMBLE_ID and erasure.record.status.retrained_at is not None:
                     continue
                 # After a restore has removed the records, the job matches none, so the restore's counts stay.
-                index = self._restored_indexes.pop((result.erasure_id, result.shard_index), None)
+                index = indexes.pop((result.erasure_id, result.shard_index), None) if indexes else None
                 kept_result = result if index is None else erasure.results[index]
                 if not kept_result.weights_digest and not result.sealed_fields:
                     kept_result = replace(kept_result, weights_digest=weights_digest)
@@ -297,21 +299,9 @@ class ErasureTracker:
             if erasure.unenforced_count == 0:
                 del self.unenforced[erasure.record.status.id]
                 self._newly_enforced.append(erasure)
-        is_wave_job = False
-        for erasure in _pop_erasures(shard.untrained, shard.record.trained_sequence):
-            if erasure.sequence <= shard.ready_sequence:
-                continue
-            erasure.untrained_count -= 1
-            if not erasure.is_individual:
-                is_wave_job = True
-                self.wave.count_retrained_shards(erasure, 1)
-            if shard.attempt is not None and shard.attempt.result is not None:
-                self.stages.record_job(erasure, shard.attempt)
-            if not erasure.untrained_count:
-                self._await_activation(erasure)
-                self.stages.record_publication(erasure)
-        if is_wave_job and shard.attempt is not None and shard.attempt.result is not None:
-            self.wave.count_job(shard, shard.attempt)
+        _pop_erasures(shard.untrained, min(shard.record.trained_sequence, shard.ready_sequence))  # Those of its build.
+        if erasures := _pop_erasures(shard.untrained, shard.record.trained_sequence):
+            self._count_trained_shard(shard, erasures)
         for erasure in _pop_erasures(shard.unclean, shard.record.clean_sequence):
             erasure.unclean_count -= 1
             self._advance_erasure(erasure, unix_time)
@@ -319,6 +309,21 @@ class ErasureTracker:
             self.individual_shards.pop(shard, None)
         if not shard.untrained:
             self.untrained_shards.pop(shard.record.index, None)
+
+    def _count_trained_shard(self, shard: Shard, erasures: list[Erasure]) -> None:
+        attempt = shard.attempt if shard.attempt is not None and shard.attempt.result is not None else None
+        if attempt:
+            self.stages.record_job(erasures, attempt)
+        id_count = 0.0
+        for erasure in erasures:
+            id_count += erasure.ids_per_shard
+            erasure.untrained_count -= 1
+            if not erasure.untrained_count:
+                self._await_activation(erasure)
+                self.stages.record_publication(erasure)
+        self.wave.retrained_id_count += id_count
+        if id_count and attempt:
+            self.wave.count_job(shard, attempt)
 
     def drop_restored_results(self, shards: Iterable[Shard]) -> None:
         """Drop a restore's results for the deleted `shards`. Without a digest, each says that no record remains.
@@ -333,7 +338,7 @@ class ErasureTracker:
             if (position := self._restored_indexes.pop((erasure_id, index), None)) is None:
                 continue
             if erasure not in original_sums and erasure.record.status.retrained_at is None:
-                original_sums[erasure] = _sum_results(erasure.record.status, erasure.results)
+                original_sums[erasure] = _sum_results(erasure)
             dropped_result, last_result = erasure.results[position], erasure.results.pop()
             if position < len(erasure.results):
                 erasure.results[position] = last_result
@@ -341,7 +346,7 @@ class ErasureTracker:
                     self._restored_indexes[erasure_id, last_result.shard_index] = position
             self._results.delete_result(erasure, dropped_result)
         for erasure, sums in original_sums.items():
-            if _sum_results(erasure.record.status, erasure.results) != sums:
+            if _sum_results(erasure) != sums:
                 self._update_status(erasure, has_partial_counts=True)
 
     def mark_partial_counts(self, shards: Iterable[Shard], max_sequence: float) -> None:
@@ -353,7 +358,7 @@ class ErasureTracker:
 
     def finish_iteration(self, version: int) -> None:
         """Start the wait of I6 for the erasures that this iteration enforced. `version` includes its changes."""
-        self._results.finish_iteration(self._shards.catalog.cluster_version)
+        self._results.finish_iteration()
         if self._newly_enforced:
             for erasure in self._newly_enforced:
                 if erasure.record.status.first_clean_version is None:
@@ -577,13 +582,13 @@ class ErasureTracker:
 
 
 def _has_unlisted_matches(erasure: Erasure) -> bool:
-    return any(result.matched_records for result in erasure.results if result.ensemble_id != LISTED_ENSEMBLE_ID)
+    return any(total.record_count for key, total in update_totals(erasure).items() if key != LISTED_ENSEMBLE_ID)
 
 
 def _compute_pending_changes(erasure: Erasure) -> dict[str, Any]:
     changes: dict[str, Any] = dict(erasure.record.pending_times or {})
     if "retrained_at" in changes:
-        changes["matched_records"], changes["unmatched_count"] = _sum_results(erasure.record.status, erasure.results)
+        changes["matched_records"], changes["unmatched_count"] = _sum_results(erasure)
     return changes
 
 
@@ -591,25 +596,20 @@ def _create_pending_status(erasure: Erasure) -> ErasureStatus:
     return replace(erasure.record.status, **_compute_pending_changes(erasure))
 
 
-def _sum_results(status: ErasureStatus, results: list[ShardResult]) -> tuple[int, int]:
+def _sum_results(erasure: Erasure) -> tuple[int, int]:
     """Return the matched records and the unmatched ids. Each ensemble counts the same records, so the highest holds."""
+    status, totals = erasure.record.status, update_totals(erasure)
     if not status.ensembles:
         # An ensemble that was created after the admission never held the records, and reports their ids as unmatched.
-        record_count = unmatched_count = 0
-        for result in results:
-            if result.ensemble_id == LISTED_ENSEMBLE_ID:
-                record_count += result.matched_records
-                unmatched_count += result.unmatched_count
-        return record_count, unmatched_count
-    totals: dict[int, tuple[int, int]] = {}
-    for result in results:
-        record_count, id_count = totals.get(result.ensemble_id, (0, 0))
-        matched_id_count = len(memoryview(result.match_counts).cast("I")) - result.unmatched_count
-        totals[result.ensemble_id] = record_count + result.matched_records, id_count + matched_id_count
-    record_count, id_count = max(totals.values(), default=(0, 0))
+        listed = totals.get(LISTED_ENSEMBLE_ID, ResultTotal())
+        return listed.record_count, listed.unmatched_count
+    counts = ((total.record_count, total.id_count - total.unmatched_count) for total in totals.values())
+    record_count, id_count = max(counts, default=(0, 0))
     return record_count, status.id_count - id_count
 
 
-def _pop_erasures(erasures: deque[Erasure], sequence: int) -> Iterator[Erasure]:
+def _pop_erasures(erasures: deque[Erasure], sequence: float) -> list[Erasure]:
+    popped = []
     while erasures and erasures[0].record.status.sequence <= sequence:
-        yield erasures.popleft()
+        popped.append(erasures.popleft())
+    return popped

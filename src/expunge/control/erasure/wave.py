@@ -29,11 +29,9 @@ class WaveCounters:
         self.id_count += status.id_count
         if status.acknowledged_at is not None:
             self.acknowledged_id_count += status.id_count
-        if trained_count := erasure.built_shard_count - erasure.untrained_count:
-            self.count_retrained_shards(erasure, trained_count)
-
-    def count_retrained_shards(self, erasure: Erasure, shard_count: int) -> None:
-        self.retrained_id_count += erasure.record.status.id_count * shard_count / erasure.built_shard_count
+        if erasure.built_shard_count:
+            erasure.ids_per_shard = status.id_count / erasure.built_shard_count
+            self.retrained_id_count += erasure.ids_per_shard * (erasure.built_shard_count - erasure.untrained_count)
 
     def count_job(self, shard: Shard, attempt: Attempt) -> None:
         ensemble_id = get_ensemble_id(shard.record.index)

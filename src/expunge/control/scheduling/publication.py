@@ -41,9 +41,11 @@ ANNOUNCEMENT_SEND_SECONDS = 0.02
 # The model of an individual erasure does not wait for any.
 MAX_PREFETCH_SECONDS = 1
 MAX_INDIVIDUAL_PREFETCH_SECONDS = 0.1
-# A model is committed with the results of all its erasures. Once an iteration has this many keys and results, the
-# other models wait for the next one, so that a large backlog does not delay the heartbeat.
-MAX_ITERATION_CHANGES = 30_000
+# A model is committed with the results of all its erasures. Once an iteration has this many models and results, or has
+# changed this many keys, the other models wait for the next one, so that a large backlog does not delay the heartbeat.
+# The first limit admits 4,096 models with ten results each, and those of other erasures.
+MAX_ITERATION_CHANGES = 60_000
+MAX_ITERATION_KEYS = 30_000
 # A predictor keeps its last prefetch number across leaders, so a term must start above the numbers of earlier ones. A
 # term is a commit number, and nearly every announcement is followed by a commit of its own, so this factor is ample. If
 # it were exceeded, predictors would only load some models late.
@@ -86,8 +88,8 @@ class ModelPublisher:
         self._group_number = 0
         self._announcement_time = -math.inf
         self._expected_fence_indexes: set[int] = set()
-        # The results of the models that this iteration has published.
-        self._published_result_count = 0
+        # The models that this iteration has published, and their results.
+        self._change_count = 0
         self.prefetch_number = leader_term * PREFETCH_NUMBERS_PER_COMMIT
 
     def announce_fences(self, shards: Iterable[Shard]) -> None:
@@ -117,7 +119,7 @@ class ModelPublisher:
     def advance_models(self, now: float, unix_time: float) -> None:
         if not (result_count := self._attempts.count_results()):
             return
-        self._published_result_count = 0
+        self._change_count = 0
         self._publish_models(self._list_overtaken_attempts(), now, unix_time)
         if self._load_seconds > MAX_INDIVIDUAL_PREFETCH_SECONDS and self._is_wave_trained():
             self._publish_complete_wave(now, unix_time)
@@ -172,7 +174,9 @@ class ModelPublisher:
     def _fits_one_version(self, model_count: int) -> bool:
         """A model changes its shard, and adds a result to each erasure. One shard of the wave is taken as typical."""
         shard = next(iter(self._erasures.untrained_shards.values()), None)
-        return shard is None or model_count * (1 + len(shard.untrained)) <= MAX_ITERATION_CHANGES
+        result_count = model_count * len(shard.untrained) if shard else 0
+        key_count = model_count + min(result_count, len(self._erasures.unfinished))
+        return model_count + result_count <= MAX_ITERATION_CHANGES and key_count <= MAX_ITERATION_KEYS
 
     def _publish_loaded_models(self, now: float, unix_time: float) -> None:
         if not (announced := self._attempts.announced):
@@ -206,10 +210,10 @@ class ModelPublisher:
 
     def _publish_models(self, attempts: Iterable[tuple[Attempt, Shard]], now: float, unix_time: float) -> None:
         for attempt, shard in attempts:
-            change_count = self._write_batch.count_changes() + self._published_result_count
-            if attempt.result is None or change_count >= MAX_ITERATION_CHANGES:
+            is_full = self._change_count >= MAX_ITERATION_CHANGES
+            if attempt.result is None or is_full or self._write_batch.count_changes() >= MAX_ITERATION_KEYS:
                 return
-            self._published_result_count += len(attempt.result.results)
+            self._change_count += 1 + len(attempt.result.results)
             self._transitions.publish_model(shard, attempt, attempt.result, now, unix_time)
 
     def _announce_models(self, now: float, is_group_deferred: bool) -> bool:

@@ -136,6 +136,15 @@ class BatchRecord(Struct, array_like=True):
     sealed_routes: bytes = b""
 
 
+class ResultTotal(Struct, gc=False):
+    """The sums of one erasure's results in one ensemble."""
+
+    result_count: int = 0
+    record_count: int = 0
+    id_count: int = 0
+    unmatched_count: int = 0
+
+
 class Erasure(Struct, eq=False):
     """A Struct is created several times faster than a dataclass, and a failover creates one for each erasure."""
 
@@ -151,14 +160,21 @@ class Erasure(Struct, eq=False):
     unclean_count: int = 0
     # For the progress of a wave: the number of its shards in the ensembles that were built at its admission.
     built_shard_count: int = 0
+    # Above 0 if it counts towards that progress.
+    ids_per_shard: float = 0
     # Its last model is committed, and no predictor has applied that version yet.
     awaits_activation: bool = False
     results: list[ShardResult] = msgspec.field(default_factory=list)
     # An ordered set of the keys that hold them (`results.py`).
     result_keys: dict[str, None] = msgspec.field(default_factory=dict)
+    # By ensemble id. They cover a prefix of `results`, so read them through `results.update_totals`.
+    result_totals: dict[int, ResultTotal] = msgspec.field(default_factory=dict)
     # When its current stage on each path started, or infinity if it is not traced (`control/erasure/stages.py`).
     acknowledgment_stage_time: float = math.inf
     retrain_stage_time: float = math.inf
+    # The finish and the start of the last of its published jobs to finish.
+    last_finish_time: float = -math.inf
+    last_start_time: float = -math.inf
 
     @property
     def sequence(self) -> int:

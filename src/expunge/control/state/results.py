@@ -7,10 +7,12 @@ result a key of its own. An erasure may have keys of both kinds, so an upgrade c
 import itertools
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
+from operator import attrgetter
 
 from msgspec.msgpack import Decoder
 
-from expunge.control.state.entities import RESULT_PREFIX, Erasure, get_result_key
+from expunge.control.state.entities import RESULT_PREFIX, Erasure, ResultTotal, get_result_key
+from expunge.control.state.shard_table import ShardTable
 from expunge.control.state.write_batch import WriteBatch
 from expunge.formats import ShardResult
 
@@ -18,6 +20,7 @@ RESULT_PART_PREFIX = "results/"
 RESULT_PREFIXES = (RESULT_PREFIX, RESULT_PART_PREFIX)
 RESULT_PART_CLUSTER_VERSION = 2
 
+_MATCH_COUNT_BYTES = 4
 _RESULT_DECODER = Decoder(ShardResult)
 _PART_DECODER = Decoder(list[ShardResult])
 
@@ -47,19 +50,40 @@ def load_results(stored: Mapping[str, bytes]) -> dict[str, list[ShardResult]]:
     return {erasure_id: merge_results(items) for erasure_id, items in values.items()}
 
 
+def update_totals(erasure: Erasure) -> dict[int, ResultTotal]:
+    """Add the results that `erasure.result_totals` lack, and return them."""
+    totals = erasure.result_totals
+    new_results = erasure.results[sum(total.result_count for total in totals.values()) :]
+    for ensemble_id, group in itertools.groupby(new_results, attrgetter("ensemble_id")):
+        total, results = totals.setdefault(ensemble_id, ResultTotal()), list(group)
+        total.result_count += len(results)
+        total.record_count += sum(map(attrgetter("matched_records"), results))
+        total.id_count += sum(map(len, map(attrgetter("match_counts"), results))) // _MATCH_COUNT_BYTES
+        total.unmatched_count += sum(map(attrgetter("unmatched_count"), results))
+    return totals
+
+
 class ResultWriter:
     """Keeps the stored results equal to `Erasure.results`. Call `finish_iteration` before each commit."""
 
-    def __init__(self, write_batch: WriteBatch) -> None:
+    def __init__(self, write_batch: WriteBatch, shards: ShardTable) -> None:
         self._write_batch = write_batch
-        self._unsaved_results: defaultdict[Erasure, list[ShardResult]] = defaultdict(list)
+        self._shards = shards
+        # The parts that are in the write batch.
+        self._open_parts: dict[Erasure, list[ShardResult]] = {}
 
     def append_result(self, erasure: Erasure, result: ShardResult) -> None:
         erasure.results.append(result)
-        self._unsaved_results[erasure].append(result)
+        if (part := self._open_parts.get(erasure)) is not None:
+            part.append(result)
+        elif self._shards.catalog.cluster_version >= RESULT_PART_CLUSTER_VERSION:
+            part = self._open_parts[erasure] = [result]
+            self._save_value(erasure, _create_part_key(erasure), part)
+        else:
+            self._save_value(erasure, get_result_key(result), result)
 
     def save_changed_result(self, erasure: Erasure, result: ShardResult) -> None:
-        """`result` has replaced its shard's element of `erasure.results`."""
+        """`result` has replaced its shard's element of `erasure.results`, which had the same counts."""
         if (key := get_result_key(result)) in erasure.result_keys:
             self._write_batch.save(key, result)
         else:
@@ -67,6 +91,7 @@ class ResultWriter:
 
     def delete_result(self, erasure: Erasure, result: ShardResult) -> None:
         """`result` has been removed from `erasure.results`."""
+        erasure.result_totals.clear()
         if (key := get_result_key(result)) in erasure.result_keys:
             del erasure.result_keys[key]
             self._write_batch.save(key, None)
@@ -75,30 +100,30 @@ class ResultWriter:
 
     def delete_results(self, erasure: Erasure) -> None:
         """Delete every stored result of `erasure`. `erasure.results` stays."""
-        self._unsaved_results.pop(erasure, None)
+        self._open_parts.pop(erasure, None)
         for key in erasure.result_keys:
             self._write_batch.save(key, None)
         erasure.result_keys = {}
 
+    def finish_iteration(self) -> None:
+        for erasure, part in self._open_parts.items():
+            if len(part) > 1:  # They are in the processor's cache now, unlike at the erasure's report.
+                update_totals(erasure)
+        self._open_parts.clear()
+
     def _rewrite_results(self, erasure: Erasure) -> None:
         self.delete_results(erasure)
-        if erasure.results:
-            self._unsaved_results[erasure] = erasure.results.copy()
+        results, erasure.results = erasure.results, []
+        for result in results:
+            self.append_result(erasure, result)
 
-    def finish_iteration(self, cluster_version: int) -> None:
-        for erasure, results in self._unsaved_results.items():
-            values: Mapping[str, object]
-            if cluster_version >= RESULT_PART_CLUSTER_VERSION:
-                values = {_create_part_key(erasure): results}
-            else:
-                values = {get_result_key(result): result for result in results}
-            for key, value in values.items():
-                erasure.result_keys[key] = None
-                self._write_batch.save(key, value)
-        self._unsaved_results.clear()
+    def _save_value(self, erasure: Erasure, key: str, value: object) -> None:
+        erasure.result_keys[key] = None
+        self._write_batch.save(key, value)
 
 
 def _create_part_key(erasure: Erasure) -> str:
-    numbers = itertools.count(len(erasure.result_keys))  # It is lower than a used number only after a deletion.
-    keys = (f"{RESULT_PART_PREFIX}{erasure.record.status.id}/{number:05x}" for number in numbers)
-    return next(key for key in keys if key not in erasure.result_keys)
+    number = len(erasure.result_keys)  # It is a used number only after a deletion.
+    while (key := f"{RESULT_PART_PREFIX}{erasure.record.status.id}/{number:05x}") in erasure.result_keys:
+        number += 1
+    return key
