@@ -27,6 +27,7 @@ The independent test of this fix broke its first version twice:
 - That passed one offset with each fetch, 10 a second, so a batch of 10,000 would have held later erasures past their deadline. The search takes 16 fetches.
 - A flipped bit in a batch's first offset, which the checksum omits, made librdkafka skip 16 of 40 erasures, and all were committed. A gap now counts only once a second fetch has shown it. Checking every gap was rejected: each
   transaction leaves one, and a fetch takes 0.1 s. So after a real gap the check pauses for 10 s. In that pause, or if the broker's own copy is damaged, nothing tells such a gap from an aborted transaction.
+  [A later fix](kafka-lowered-offset-skips-erasures.md) has replaced that check.
 
 ## Cost
 

@@ -8,7 +8,7 @@ import threading
 import time
 
 import pytest
-from confluent_kafka import Consumer, KafkaError, Message, TopicPartition
+from confluent_kafka import OFFSET_INVALID, Consumer, KafkaError, Message, TopicPartition
 
 from benchmarks.harness.kafka import SHORT_SESSION_PROPERTIES, MockKafka, read_consumer_metrics, start_consumer
 from expunge.consumer import topics
@@ -165,11 +165,47 @@ def test_corrupt_batch_of_any_size_takes_few_fetches(monkeypatch, offsets):
     unreadable = sources.pop(offsets.start)
     assert (unreadable.offset, unreadable.message_count) == (offsets.start, len(offsets))
     assert sources == [offset for offset in range(10_000) if offset not in offsets]
-    assert consumer.seek_count <= 16
+    assert consumer.seek_count <= 17
 
 
 def test_flipped_bit_in_the_offset_of_a_batch_skips_no_message(monkeypatch):
     assert read_sources(monkeypatch, ScriptedConsumer(flipped_offset=10)) == list(range(10_000))
+
+
+class ShiftingConsumer(ScriptedConsumer):
+    """Batches have 40 messages. In one fetch of the batch at `batch_offset`, its first offset differs by `shift`."""
+
+    def __init__(self, batch_offset, shift, fetch_index, committed_offset):
+        super().__init__()
+        self._batch_offset, self._shift, self._fetch_index = batch_offset, shift, fetch_index
+        self._committed_offset, self._messages, self.fetch_count = committed_offset, [], 0
+
+    def committed(self, partitions, timeout_seconds):
+        return [TopicPartition("erasures", 0, self._committed_offset)]
+
+    def seek(self, partition):
+        self._offset, self._messages = max(partition.offset, 0), []
+
+    def poll(self, timeout_seconds):
+        while not self._messages and self._offset < 10_000:
+            start, shift = self._offset - self._offset % 40, 0
+            if start == self._batch_offset:
+                shift, self.fetch_count = self._shift * (self.fetch_count == self._fetch_index), self.fetch_count + 1
+            offsets = [offset for offset in range(start, start + 40) if offset + shift >= self._offset]
+            self._messages = [Message("erasures", 0, offset + shift, value=b"%d" % offset) for offset in offsets]
+            self._offset = max(self._offset, start + 40 + shift)
+        return self._messages.pop(0) if self._messages else None
+
+
+@pytest.mark.parametrize("committed_offset", [0, OFFSET_INVALID])
+@pytest.mark.parametrize("fetch_index", [0, 1])
+@pytest.mark.parametrize(("batch_offset", "shift"), [(80, -16), (80, -64), (80, 128), (0, 64), (9960, -8)])
+def test_damaged_first_offset_of_a_batch_skips_no_message(
+    monkeypatch, batch_offset, shift, fetch_index, committed_offset
+):
+    consumer = ShiftingConsumer(batch_offset, shift, fetch_index, committed_offset)
+    assert read_sources(monkeypatch, consumer) == list(range(10_000))
+    assert consumer.fetch_count > fetch_index
 
 
 def test_markers_of_many_transactions_cost_few_fetches(monkeypatch):

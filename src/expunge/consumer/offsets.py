@@ -1,13 +1,14 @@
 """Which offset of a partition may be committed, while its messages finish in any order."""
 
 import itertools
-import math
 from collections import OrderedDict
 from typing import NamedTuple
 
+from expunge.consumer.fetch_comparison import FetchComparison
+
 
 class Position(NamedTuple):
-    # Of the next message.
+    # Of the next message. Negative until a new group has confirmed its first event.
     offset: int
     # Of the previous message, with which librdkafka detects a truncated log. -1 if it is unknown.
     leader_epoch: int = -1
@@ -24,9 +25,7 @@ class PartitionProgress:
         self.corrupt_offset: int | None = None
         # While that batch's end is searched: the offsets that may be its last. The fetch is at the middle one.
         self.search_range: range | None = None
-        # The offset after the last gap that was fetched again, and when such a gap last proved to be real.
-        self.gap_end_offset: int | None = None
-        self.real_gap_time = -math.inf
+        self.comparison = FetchComparison()
         self.is_revoked = False
         # The position before each unfinished item. An offset is no key, because it repeats after a reset.
         self._start_positions: OrderedDict[int, Position] = OrderedDict()

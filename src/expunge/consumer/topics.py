@@ -10,7 +10,15 @@ import time
 from collections.abc import Iterable, Iterator
 from typing import NamedTuple, cast
 
-from confluent_kafka import TIMESTAMP_NOT_AVAILABLE, Consumer, KafkaError, KafkaException, Message, TopicPartition
+from confluent_kafka import (
+    OFFSET_BEGINNING,
+    TIMESTAMP_NOT_AVAILABLE,
+    Consumer,
+    KafkaError,
+    KafkaException,
+    Message,
+    TopicPartition,
+)
 
 from expunge.client.bodies import INGEST_CHUNK_BYTES
 from expunge.consumer.offsets import PartitionProgress, Position
@@ -22,8 +30,6 @@ logger = logging.getLogger(__name__)
 # A batch is complete this long after its first message, and a read without any message ends after as long.
 BATCH_SECONDS = 0.1
 COMMITTED_OFFSET_TIMEOUT_SECONDS = 5
-# Transactions and compaction leave many gaps, and each check costs a fetch. So none follows a real gap for this long.
-GAP_CHECK_PAUSE_SECONDS = 10
 
 
 class UnreadableRange(NamedTuple):
@@ -119,15 +125,19 @@ class TopicReader:
             while len(items) < max_item_count and byte_count < INGEST_CHUNK_BYTES:
                 event, self._deferred_event = self._deferred_event, None
                 if event is None and (event := self._consumer.poll(max(deadline - time.monotonic(), 0))) is None:
+                    for progress in self._progress.values():
+                        if progress.comparison.is_recording:
+                            self._repeat_fetch(progress)
                     break
-                was_empty = not items
+                item_count = len(items)
                 self._handle_event(event, items)
-                if was_empty and items:
-                    deadline = time.monotonic() + BATCH_SECONDS
-                # A corrupt batch yields one event for each fetch, which must not prolong the read.
-                if self._deferred_event is not None or (event.error() and time.monotonic() > deadline):
+                if len(items) > item_count:
+                    byte_count += len(event)
+                    if not item_count:
+                        deadline = time.monotonic() + BATCH_SECONDS
+                # Events that yield no item must not prolong the read.
+                elif self._deferred_event is not None or time.monotonic() > deadline:
                     break
-                byte_count += len(event)
         return items
 
     def _handle_event(self, event: Message, items: list[ReadItem]) -> None:
@@ -139,19 +149,20 @@ class TopicReader:
             if error.code() != KafkaError._PARTITION_EOF and not _is_checksum_error(error):
                 raise KafkaException(error)
         topic, partition, offset = get_location(event)
-        progress = self._progress.get((topic, partition)) or self._load_progress(topic, partition, offset)
+        progress = self._progress.get((topic, partition)) or self._load_progress(topic, partition)
         if progress is None:
             self._deferred_event = event
         elif (offsets := progress.search_range) is not None:
             is_in_batch = error is not None and _is_checksum_error(error) and offset == progress.corrupt_offset
             middle_index = len(offsets) // 2
             self._search_batch_end(progress, offsets[middle_index:] if is_in_batch else offsets[:middle_index], items)
-        elif error and _is_checksum_error(error):
-            self._move_position(progress, max(offset, progress.position.offset), items)
-            self._handle_corrupt_batch(progress, offset, items)
-        elif not error and offset > progress.position.offset and not self._is_gap_trusted(progress, offset):
-            self._seek(progress, progress.position.offset)
-        else:
+        elif self._confirm_event(progress, event, offset):
+            if progress.position.offset < 0:
+                progress.position = Position(offset)
+            if error and _is_checksum_error(error):
+                self._move_position(progress, max(offset, progress.position.offset), items)
+                self._handle_corrupt_batch(progress, offset, items)
+                return
             if offset != progress.position.offset:
                 self._move_position(progress, offset, items)
             if not error:
@@ -159,7 +170,25 @@ class TopicReader:
                 key = progress.add_item(Position(offset + 1, -1 if leader_epoch is None else leader_epoch))
                 items.append(ReadItem(event, len(event), progress, key))
 
-    def _load_progress(self, topic: str, partition: int, first_offset: int) -> PartitionProgress | None:
+    def _confirm_event(self, progress: PartitionProgress, event: Message, offset: int) -> bool:
+        """Return whether two fetches have shown `event`. If not, it will arrive again."""
+        comparison, error = progress.comparison, event.error()
+        event_hash = hash((offset, error.code() if error else event.value()))
+        if comparison.confirm_event(event_hash):
+            return True
+        if not comparison.is_recording:
+            if error and not _is_checksum_error(error) and offset == progress.position.offset:
+                return True  # The end of the partition moves no position.
+            comparison.start_recording(self._get_watermarks(progress)[1])
+        if comparison.record_event(event_hash, offset, len(event)) or error:
+            self._repeat_fetch(progress)
+        return False
+
+    def _repeat_fetch(self, progress: PartitionProgress) -> None:
+        progress.comparison.is_recording = False
+        self._seek(progress, *progress.position)
+
+    def _load_progress(self, topic: str, partition: int) -> PartitionProgress | None:
         """Start at the committed offset, from which messages may have been deleted. A new group has none."""
         try:
             [item] = self._consumer.committed([TopicPartition(topic, partition)], COMMITTED_OFFSET_TIMEOUT_SECONDS)
@@ -169,7 +198,7 @@ class TopicReader:
             logger.warning("cannot read the offset of partition %d of %s: %s", partition, topic, error.args[0].str())
             time.sleep(BATCH_SECONDS)
             return None
-        progress = PartitionProgress(topic, partition, item.offset if item.offset >= 0 else first_offset)
+        progress = PartitionProgress(topic, partition, item.offset if item.offset >= 0 else OFFSET_BEGINNING)
         self._progress[topic, partition] = progress
         return progress
 
@@ -183,22 +212,9 @@ class TopicReader:
         if progress.position.offset != offset:
             progress.position = Position(offset)
 
-    def _is_gap_trusted(self, progress: PartitionProgress, end_offset: int) -> bool:
-        """A batch's checksum omits its first offset, so a gap counts only once a second fetch has shown it too."""
-        if progress.gap_end_offset == end_offset:
-            progress.real_gap_time = time.monotonic()
-        progress.gap_end_offset = end_offset
-        is_deleted = self._get_watermarks(progress)[0] >= end_offset
-        return is_deleted or time.monotonic() < progress.real_gap_time + GAP_CHECK_PAUSE_SECONDS
-
     def _handle_corrupt_batch(self, progress: PartitionProgress, batch_offset: int, items: list[ReadItem]) -> None:
-        """Fetch the batch once more, since the network may have damaged it. Then search for its end."""
-        offset = progress.position.offset
-        if progress.corrupt_offset == batch_offset:
-            self._search_batch_end(progress, range(offset, max(self._get_watermarks(progress)[1], offset + 1)), items)
-        else:
-            progress.corrupt_offset = batch_offset
-            self._seek(progress, offset)
+        offset, progress.corrupt_offset = progress.position.offset, batch_offset
+        self._search_batch_end(progress, range(offset, max(self._get_watermarks(progress)[1], offset + 1)), items)
 
     def _search_batch_end(self, progress: PartitionProgress, offsets: range, items: list[ReadItem]) -> None:
         """One of `offsets` is the last of the corrupt batch. librdkafka does not tell which, and may skip more."""
@@ -214,8 +230,8 @@ class TopicReader:
         )
         self._seek(progress, offsets.stop)
 
-    def _seek(self, progress: PartitionProgress, offset: int) -> None:
-        self._consumer.seek(TopicPartition(progress.topic, progress.partition, offset))
+    def _seek(self, progress: PartitionProgress, offset: int, leader_epoch: int = -1) -> None:
+        self._consumer.seek(TopicPartition(progress.topic, progress.partition, offset, leader_epoch=leader_epoch))
 
     def _get_watermarks(self, progress: PartitionProgress) -> tuple[int, int]:
         """Return the first offset of the log and the one after its last, as of the last fetch."""
@@ -229,7 +245,7 @@ class TopicReader:
         for item in finished_items:
             item.progress.finish_item(item.key)
         for (topic, partition), progress in self._progress.items():
-            if (position := progress.get_committable_position()) != progress.stored_position:
+            if (position := progress.get_committable_position()) != progress.stored_position and position.offset >= 0:
                 progress.stored_position = position
                 offset = TopicPartition(topic, partition, position.offset, leader_epoch=position.leader_epoch)
                 try:
