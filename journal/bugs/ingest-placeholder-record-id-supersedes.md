@@ -32,7 +32,7 @@ marker still stops lower revisions with that id: send such records without an id
 The independent, model-run test of the fixes of files and ids found the following.
 
 - One user's export was refused if the record `0` had a correction. An export is now exempt from both checks, unless an edit of its text gave a placeholder two revisions.
-  JSON has no marker, so a JSON file with one user and exactly the fields of an export is exempt too. Other inputs are [still refused](ingest-refuses-correction-of-record-0.md).
+  JSON has no marker, so a JSON file with one user and exactly the fields of an export was exempt too, [which lost records](import-takes-new-correction-for-export.md). Other inputs are [still refused](ingest-refuses-correction-of-record-0.md).
 
 ## Tests
 

@@ -1,6 +1,7 @@
 """No row or label of a file is dropped, and none supersedes other records by mistake."""
 
 import csv
+import re
 import uuid
 
 import pyarrow as pa
@@ -109,9 +110,24 @@ def test_export_of_records_that_an_earlier_release_stored_is_imported(tmp_path, 
 
 @pytest.mark.parametrize("suffix", [".csv", ".jsonl"])
 def test_export_that_was_edited_to_correct_one_of_several_placeholders_is_refused(tmp_path, suffix):
-    text = f"{CORRECTION_HEADER}u1,0,a,1,2026-01-01,0\nu1,0,b,1,2026-01-01,1\n"
+    text = f"{CORRECTION_HEADER}u1,0,a,1,2026-01-01,0\nu1,0,b,1,2026-01-01,0\n"
     write_user_records(read_file(write_file(tmp_path / "a.csv", text)), path := tmp_path / f"export{suffix}", suffix)
+    path.write_text(re.sub(r'("revision":|,"?)0(?=[",}].*\s*\Z)', r"\g<1>1", path.read_text()))
     assert list_rejections(path) == ["record_id"]
+
+
+@pytest.mark.parametrize("suffix", [".csv", ".jsonl", ".json"])
+@pytest.mark.parametrize("stored_revision", [0, 70])
+@pytest.mark.parametrize(
+    ("row", "field"), [("u1,unknown,a,1,2026-01-01", "record_id"), ("u1,m1,a,1,1970-01-21", "created_at")]
+)
+def test_single_row_of_an_export_with_a_new_revision_is_checked(tmp_path, suffix, stored_revision, row, field):
+    source_path = write_file(tmp_path / "a.csv", f"{CORRECTION_HEADER}{row},{stored_revision}\n")
+    write_user_records(read_file(source_path, verbatim_ids=True), path := tmp_path / f"export{suffix}", suffix)
+    assert list_rejections(path) == []
+    text, count = re.subn(rf'("revision": ?|,"?){stored_revision}\b', r"\g<1>71", path.read_text(), count=1)
+    assert count == 1
+    assert list_rejections(write_file(path, text)) == [field]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/ingest-refuses-correction-of-record-0.md")

@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Annotated, BinaryIO
 
 import msgspec
+import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 from cyclopts import Parameter
@@ -18,11 +19,19 @@ from expunge.cli.private_file import create_private_file
 from expunge.cli.user_results import write_csv
 from expunge.client.sync_client import Client
 from expunge.data.kernels.parallel import map_in_threads
-from expunge.data.records.dates import DATED_EXPORT_METADATA, KEEP_UNDATED_METADATA, UNDATED
+from expunge.data.records.dates import (
+    DATED_EXPORT_METADATA,
+    FIRST_CORRECTION_DAY,
+    KEEP_UNDATED_METADATA,
+    UNDATED,
+    match_dates_before,
+)
 from expunge.data.records.extra_fields import LABELS_FIELD, add_extra_columns, has_extra_values, list_extra_fields
+from expunge.data.records.id_columns import match_placeholders
 from expunge.data.records.schema import REVISION_FIELD, add_revision_column, get_record_schema
 from expunge.data.records.spreadsheet_cells import APOSTROPHE_ESCAPE, ESCAPE_COLUMN
 from expunge.errors import InvalidInputError
+from expunge.files.readers.columns import STORED_REVISION_COLUMN
 from expunge.files.readers.formats import get_compression, get_file_format, has_known_format
 
 DOWNLOAD_THREAD_COUNT = 3
@@ -64,11 +73,20 @@ def write_row_groups(file: BinaryIO, writer: pq.ParquetWriter) -> int:
     return row_count
 
 
+def _has_refusable_correction(table: pa.Table) -> bool:
+    """Return whether `table` has a correction with a placeholder id, or with a date before FIRST_CORRECTION_DAY."""
+    is_early = match_dates_before(table["created_at"], FIRST_CORRECTION_DAY)
+    is_placeholder = match_placeholders(table["record_id"])
+    return bool(((np.asarray(table["revision"]) > 0) & (is_placeholder | is_early)).any())
+
+
 def write_user_records(table: pa.Table, path: Path, suffix: str) -> None:
     """Write `table` to `path`, in the format that `suffix` names."""
     table = add_revision_column(table)
     if table["label"].null_count and "labels" not in table.column_names:
         table = table.append_column(LABELS_FIELD, pa.nulls(len(table), LABELS_FIELD.type))
+    if suffix in USER_TEXT_SUFFIXES and _has_refusable_correction(table):
+        table = table.append_column(STORED_REVISION_COLUMN, table["revision"])
     rows = table.to_pylist()
     undated_corrections = [row for row in rows if row["revision"] and row["created_at"] is None]
     if suffix not in USER_TEXT_SUFFIXES:

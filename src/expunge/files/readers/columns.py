@@ -28,6 +28,10 @@ SIMILAR_NAMES = {
 }
 _MAX_LISTED_COLUMNS = 20
 ESCAPE_MARKER = MARKER_PREFIX + ESCAPE_COLUMN
+# A user's export repeats `revision` in this column if it has a correction that an import would refuse as a new one.
+STORED_REVISION_COLUMN = "stored_revision"
+STORED_REVISION_MARKER = MARKER_PREFIX + STORED_REVISION_COLUMN
+_EXPORT_MARKERS = (ESCAPE_MARKER, STORED_REVISION_MARKER)
 
 
 class ColumnFinder:
@@ -127,7 +131,7 @@ class ColumnFinder:
         return columns
 
     def is_marker(self, name: str) -> bool:
-        if get_marker_key(name) == ESCAPE_MARKER:
+        if get_marker_key(name) in _EXPORT_MARKERS:
             return True
         is_pandas_index = not (name or self._mapping.no_header)
         is_ignored = self._is_ignored(name)
@@ -195,7 +199,7 @@ def get_marker_key(name: str) -> str:
 
 def list_ignored_columns(names: Sequence[str], columns: dict[str, list[int]]) -> list[str]:
     """Return the `names` that the result `columns` of `find_columns` does not use."""
-    fields = (field for field in columns if field == ESCAPE_MARKER or MARKER_PREFIX not in field)
+    fields = (field for field in columns if field in _EXPORT_MARKERS or MARKER_PREFIX not in field)
     used_indexes = {index for field in fields for index in columns[field]}
     return [name or f"column {index + 1}" for index, name in enumerate(names) if index not in used_indexes]
 

@@ -10,7 +10,6 @@ import pyarrow.parquet as pq
 
 from expunge.data.kernels.columns import is_string_column
 from expunge.data.records.dates import DATED_EXPORT_METADATA, KEEP_UNDATED_METADATA
-from expunge.data.records.id_columns import match_placeholders
 from expunge.data.records.schema import DATE_SPELLING_COLUMN, RecordChecks
 from expunge.files.readers.blocks import ParsedBlock
 from expunge.files.readers.values import convert_features, replace_null_spellings
@@ -27,12 +26,14 @@ def is_user_export(block: ParsedBlock, table: pa.Table) -> bool:
     )
 
 
-def has_superseded_placeholder(table: pa.Table) -> bool:
-    """Return whether a placeholder has two revisions in one user's `table`, which only an edited export can have."""
-    if not is_string_column(table["record_id"]):
-        return False
-    keys = table.select(["record_id", "revision"]).filter(match_placeholders(table["record_id"]))
-    return len(keys.group_by(keys.column_names).aggregate([])) > len(keys["record_id"].unique())
+def has_stored_revisions(stored_revisions: pa.Array | None, table: pa.Table) -> bool:
+    """Return whether each revision in `table` equals its STORED_REVISION_COLUMN, so that no correction is new."""
+    if stored_revisions is not None:
+        with suppress(pa.ArrowException):
+            return bool(
+                table["revision"].cast(pa.int64()).equals(pa.chunked_array([stored_revisions.cast(pa.int64())]))
+            )
+    return False
 
 
 def list_vector_lengths(vectors: pa.Array | pa.ChunkedArray) -> set[int]:

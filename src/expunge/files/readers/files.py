@@ -39,14 +39,14 @@ from expunge.files.readers.blocks import (
     RowCheck,
     RowErrors,
 )
-from expunge.files.readers.columns import ESCAPE_MARKER, ColumnFinder, get_marker_key
+from expunge.files.readers.columns import ESCAPE_MARKER, STORED_REVISION_MARKER, ColumnFinder, get_marker_key
 from expunge.files.readers.datasets import list_record_files, read_partition_values
 from expunge.files.readers.dates import AMBIGUOUS_NUMBER_REASON, convert_dates, has_unix_times
 from expunge.files.readers.deletions import find_deleted_row
 from expunge.files.readers.escapes import remove_escapes
 from expunge.files.readers.exports import (
     has_several_vector_lengths,
-    has_superseded_placeholder,
+    has_stored_revisions,
     is_user_export,
     list_vector_lengths,
     read_export_checks,
@@ -120,11 +120,7 @@ def read_blocks(
             for column_check in column_checks:
                 column_check.add_block(block)
             block = _add_partitions(block, finder, partition_values)
-            # JSON has no marker of an export.
-            may_be_export = file_format == "jsonl" or ESCAPE_MARKER in block.columns
-            return _validate_block(
-                block, ensemble, mapping, labels, checks, check_rows, file_checks, scans, may_be_export
-            )
+            return _validate_block(block, ensemble, mapping, labels, checks, check_rows, file_checks, scans)
 
         blocks = map_in_threads(read_block, split_file(path, file_format, finder, mapping))
         yield from check_single_table(blocks)
@@ -218,8 +214,8 @@ def _validate_block(
     check_rows: RowCheck,
     file_checks: FileChecks,
     scans: list[IdScan],
-    may_be_export: bool,
 ) -> RecordBlock:
+    stored_revisions = block.columns.pop(STORED_REVISION_MARKER, [None])[0]
     _apply_markers(block, mapping)
     errors: RowErrors = {}
     if ensemble.label_names and not any(map(is_label_field, block.columns)):
@@ -229,7 +225,7 @@ def _validate_block(
     checked_fields = [] if mapping.verbatim_ids or checks.is_export else list(ID_FIELDS)
     if checked_fields and is_user_export(block, table):
         # Any input can have a file or block of one user, so its user id is still compared with the others.
-        keeps_corrections = may_be_export and not has_superseded_placeholder(table)
+        keeps_corrections = has_stored_revisions(stored_revisions, table)
         checks, checked_fields = checks._replace(is_export=True, keeps_corrections=keeps_corrections), ["user_id"]
     elif checked_fields and checks.is_ingest and is_string_column(table["user_id"]):
         errors |= dict.fromkeys(find_deleted_authors(table["user_id"]), ("user_id", DELETED_AUTHOR_REASON))
