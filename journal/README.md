@@ -249,7 +249,6 @@ before the split into subpackages.
 - [An outage that ends during a reset costs a healthy unpromoted shard its checkpoints](bugs/jobs-outage-ends-during-reset.md)
 - [One input can restart a plug-in on every predictor](bugs/serving-fatal-input-restarts-plug-in.md)
 - [A founding plug-in that fails its background checks is still served](bugs/models-nonconforming-founder-is-served.md)
-- [A write through `.data` in a prediction changes later scores](bugs/models-data-write-in-prediction.md)
 - [An authority expires without a warning, and a new certificate warns at once](bugs/tls-misjudges-expiry.md)
 - [A node accepts TLS files that it or its clients cannot use](bugs/tls-accepts-unusable-files.md)
 - [A surviving disk that starts after 32 further leaders loses its records](bugs/sweep-forgets-old-attempt-ranges.md)
@@ -864,3 +863,4 @@ No program can decide these cases. Each entry has the argument.
 - [After a crash of all nodes on saturated CPUs, no first sum finishes](bugs/serving-saturated-reducers-never-finish.md)
 - [nginx writes an oversized chunked body to disk](bugs/nginx-writes-chunked-body-to-disk.md)
 - [The token for a worker's predictor could read metrics](bugs/derived-token-reads-metrics.md)
+- [A write through `.data` in a prediction changes later scores](bugs/models-data-write-in-prediction.md)

@@ -212,7 +212,6 @@ def test_state_digest_that_the_previous_release_pinned_on_two_threads_is_replace
     assert find_pin_error(ensemble, "training", replace(fingerprint, state_digest=b"other"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/models-data-write-in-prediction.md")
 def test_write_through_data_in_a_prediction_changes_no_later_score():
     specification = create_specification("PredictionWritingModel")
     model, inputs = load_model(specification), create_slices(specification)[0][0]
@@ -221,3 +220,30 @@ def test_write_through_data_in_a_prediction_changes_no_later_score():
     with contextlib.suppress(InvalidInputError):
         model.compute_logits(weights, 1000 * inputs)
         assert model.compute_logits(weights, inputs).tolist() == expected_logits
+
+
+WATCHED_STATE_KINDS = ["array", "bytearray", "deque", "table", "constant", "bias", "numpy_view", "assignment"]
+
+
+@pytest.mark.parametrize(
+    ("state_kind", "sets_attribute"),
+    [(kind, False) for kind in WATCHED_STATE_KINDS] + [(kind, True) for kind in ("array", "large_list", "generator")],
+)
+def test_change_in_place_reaches_no_later_input(state_kind, sets_attribute):
+    specification = create_specification("HiddenStateModel", state_kind=state_kind, sets_attribute=sets_attribute)
+    model, small_input = load_model(specification), np.ones(8, np.float32)
+    weights, inputs = model.export_weights(model.create_state()), np.stack([small_input, 1000 * small_input] * 2)
+    for logits in (model.compute_logits(weights, inputs), model.fold_weights(weights)(inputs)):
+        assert logits[2:].tolist() == logits[:2].tolist()
+    model.check_constants()
+
+
+def test_predictions_and_checks_copy_no_frozen_parameter(torch):
+    specification = create_specification()
+    model, inputs = load_model(specification), create_slices(specification)[0][0]
+    model.compute_logits(model.export_weights(model.create_state()), inputs)
+    model.check_constants()
+    (watched,), get_address = model._template._idle_copies, torch._C._data_address
+    assert watched.frozen
+    for name, (tensor, _) in watched.frozen.items():
+        assert get_address(tensor) == get_address(model._template.module.get_parameter(name))

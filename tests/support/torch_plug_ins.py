@@ -1,7 +1,10 @@
 """Small PyTorch plug-ins with what the adapter must own: dropout, buffers, frozen parts and an optimizer's state."""
 
+import collections
+import copy
 import random
 
+import numpy as np
 import torch
 from torch import nn
 
@@ -214,3 +217,46 @@ class PredictionWritingLayer(SharedTable):
 class PredictionWritingModel(DropoutModel):
     def create_module(self):
         return nn.Sequential(PredictionWritingLayer(), nn.Linear(8, 1))
+
+
+class HiddenStateLinear(nn.Linear):
+    """A large input changes the state of `state_kind` in place, which each later result would show."""
+
+    def __init__(self, state_kind, sets_attribute):
+        super().__init__(8, 1)
+        self.state_kind, self.sets_attribute = state_kind, sets_attribute
+        self.table = nn.Parameter(torch.zeros(1), requires_grad=False)
+        self.register_buffer("constant", torch.zeros(1), persistent=False)
+        self.state = STATE_FACTORIES.get(state_kind, lambda: [0])()
+
+    def forward(self, values):
+        if values.max() > 100:
+            if self.sets_attribute:
+                self.has_large_input = True
+            match self.state_kind:
+                case "table" | "constant" | "bias":
+                    getattr(self, self.state_kind).data.add_(1)
+                case "numpy_view":
+                    self.table.numpy()[0] += 1
+                case "assignment":
+                    self.table.data = self.table + 1
+                case "generator":
+                    self.state.random()
+                case _:
+                    self.state[0] += 1
+        offset = copy.copy(self.state).random() if self.state_kind == "generator" else float(self.state[0])
+        return super().forward(values) + self.table + self.constant + offset
+
+
+STATE_FACTORIES = {
+    "array": lambda: np.zeros(1),
+    "bytearray": lambda: bytearray(1),
+    "deque": lambda: collections.deque([0]),
+    "large_list": lambda: [0] * 1000,
+    "generator": lambda: random.Random(0),
+}
+
+
+class HiddenStateModel(DropoutModel):
+    def create_module(self):
+        return HiddenStateLinear(**self.options)

@@ -2,15 +2,21 @@
 
 A forward pass may change its module, as a cache of position embeddings does. So only copies are called, and a copy that
 has changed is restored or discarded. The copies share the frozen parameters, which therefore must never change.
+
+A write through `.data` or NumPy raises no version counter. So a prediction's tensors are copy-on-write: PyTorch gives
+one its own memory before any write, which shows in constant time, and leaves the other copies unchanged.
 """
 
 import copy
 import operator
-from collections import OrderedDict
+import threading
+import types
+from collections import OrderedDict, deque
 from collections.abc import Callable
 from itertools import chain
 from typing import Any
 
+import numpy as np
 import torch
 from blake3 import blake3
 
@@ -20,6 +26,10 @@ from expunge.torch.states import list_trained_tensors, load_weights
 
 # A larger container, such as a vocabulary, is compared only by its length.
 _MAX_COMPARED_ITEM_COUNT = 256
+_CONTAINER_TYPES = (dict, list, set, deque)
+_IMMUTABLE_TYPES = (tuple, frozenset, slice, types.MethodType, torch.device, np.generic)
+# The first lazy clone of a tensor modifies its storage.
+_CLONE_LOCK = threading.Lock()
 
 
 def copy_module(module: torch.nn.Module, memo: dict[int, Any] | None = None) -> torch.nn.Module:
@@ -63,12 +73,7 @@ class ModuleTemplate:
         return {id(tensor): tensor for tensor, _ in self._frozen.values()}
 
     def check_frozen_parameters(self) -> None:
-        for name, (tensor, version) in self._frozen.items():
-            if tensor._version != version:
-                raise InvalidInputError(
-                    f"the module has changed its frozen parameter {name}, so its results would depend on earlier calls."
-                    " An embedding does that with `max_norm`"
-                )
+        _check_frozen_parameters(self._frozen)
 
     def run_calls(self, weights: Weights, call_count: int, call: Callable[[torch.nn.Module, int], None]) -> None:
         """Run `call(module, index)` for each index, always with an unchanged module that has `weights`."""
@@ -78,14 +83,45 @@ class ModuleTemplate:
                 try:
                     watched = self._idle_copies.pop()
                 except IndexError:
-                    watched = _WatchedCopy(self.module, self._create_memo())
+                    watched = _WatchedCopy(self.module, {name: tensor for name, (tensor, _) in self._frozen.items()})
                 watched.load_weights(weights)
             call(watched.module, index)
-            self.check_frozen_parameters()
+            _check_frozen_parameters(watched.frozen)
             if not watched.undo_changes():
                 watched = None
         if watched is not None:
             self._idle_copies.append(watched)
+
+
+def _check_frozen_parameters(frozen: dict[str, tuple[torch.Tensor, int]]) -> None:
+    """`frozen` has each parameter with its initial version counter."""
+    for name, (tensor, version) in frozen.items():
+        if tensor._version != version:
+            raise InvalidInputError(
+                f"the module has changed its frozen parameter {name}, so its results would depend on earlier calls."
+                " An embedding does that with `max_norm`"
+            )
+
+
+def _clone_lazily(tensor: torch.Tensor) -> torch.Tensor | None:
+    """Return a tensor that shares the memory of `tensor` until either is written, if its storage supports that."""
+    if type(tensor) not in (torch.Tensor, torch.nn.Parameter) or tensor.layout != torch.strided:
+        return None
+    if not tensor.is_cpu or tensor.is_quantized or tensor.is_nested or tensor.numel() == 0:
+        return None
+    try:
+        with _CLONE_LOCK:
+            return torch._lazy_clone(tensor.detach())
+    except RuntimeError:  # Another library owns the memory.
+        return None
+
+
+def _clone_frozen_parameter(parameter: torch.Tensor) -> torch.Tensor:
+    if (data := _clone_lazily(parameter)) is None:
+        return parameter
+    clone = torch.nn.Parameter(data, requires_grad=False)
+    vars(clone).update(vars(parameter))
+    return clone
 
 
 def _compute_digest(tensor: torch.Tensor) -> bytes:
@@ -102,27 +138,77 @@ def _compute_digest(tensor: torch.Tensor) -> bytes:
         return _compute_digest(tensor._indices()) + _compute_digest(tensor._values())
     values = tensor[tuple(slice(None if stride else 1) for stride in tensor.stride())]
     values = values.cpu().resolve_conj().resolve_neg().contiguous()
+    if torch._C._is_cow_tensor(values):
+        values = values.clone()  # `numpy` would end the sharing, while other threads read.
     # `view(-1)` would keep the stride of a single element, and a view as bytes needs a stride of 1.
     return blake3(values.as_strided((values.numel(),), (1,)).view(torch.uint8).numpy()).digest()
 
 
 def _is_restorable(container: Any) -> bool:
     """Another subclass may override `clear` or `update`."""
-    return type(container) in (dict, OrderedDict, list, set) and len(container) <= _MAX_COMPARED_ITEM_COUNT
+    return type(container) in (dict, OrderedDict, list, set, deque) and len(container) <= _MAX_COMPARED_ITEM_COUNT
+
+
+def _is_watched(item: Any) -> bool:
+    """Return whether `_WatchedCopy` notices each change of the object `item`, apart from those inside its members."""
+    if isinstance(item, _CONTAINER_TYPES):
+        return len(item) <= _MAX_COMPARED_ITEM_COUNT
+    if isinstance(item, (torch.Tensor, torch.UntypedStorage, np.ndarray, bytearray, *_IMMUTABLE_TYPES)):
+        return True
+    # A class with its own `__reduce__` or with slots has state outside `__dict__`, like a random generator.
+    has_default_reduction = all(
+        getattr(type(item), name) is getattr(object, name) for name in ("__reduce__", "__reduce_ex__")
+    )
+    return has_default_reduction and hasattr(item, "__dict__") and not getattr(item, "__slots__", ())
+
+
+class _WatchedTensors:
+    """Notices a write to `tensors` by any means. Only those that no longer share their memory are hashed."""
+
+    def __init__(self, tensors: list[torch.Tensor]) -> None:
+        self._tensors, self._clones = tensors, list(map(_clone_lazily, tensors))
+        self._digests = {
+            index: _compute_digest(tensors[index]) for index, clone in enumerate(self._clones) if clone is None
+        }
+
+    def has_changed(self) -> bool:
+        for index, (tensor, clone) in enumerate(zip(self._tensors, self._clones, strict=True)):
+            if clone is not None:
+                # An assignment to `.data` replaces the memory, possibly with that of another shared tensor.
+                if _get_layout(tensor) == _get_layout(clone):
+                    continue
+                self._digests[index], self._clones[index] = _compute_digest(clone), None
+                if tensor.shape != clone.shape:
+                    return True
+            if _compute_digest(tensor) != self._digests[index]:
+                return True
+        return False
+
+
+def _get_layout(tensor: torch.Tensor) -> tuple[Any, ...]:
+    return torch._C._data_address(tensor), tensor.storage_offset(), tensor.shape, tensor.stride()
 
 
 class _WatchedCopy:
-    """A copy of `template` that notices a change of its tensors, attributes and containers."""
+    """A copy of `template` that notices a change of its tensors, arrays, attributes and containers."""
 
-    def __init__(self, template: torch.nn.Module, memo: dict[int, Any]) -> None:
+    def __init__(self, template: torch.nn.Module, frozen: dict[str, torch.Tensor]) -> None:
+        clones = {name: _clone_frozen_parameter(tensor) for name, tensor in frozen.items()}
+        self.frozen = {name: (clone, clone._version) for name, clone in clones.items()}
+        memo: dict[Any, Any] = {id(frozen[name]): clone for name, clone in clones.items()}
         self.module = copy_module(template, memo)
         self._trained_tensors = list_trained_tensors(self.module)
         del memo[id(memo)]  # The originals.
+        memo.pop("torch", None)  # The storages of the tensors.
         self._tensors = [item for item in memo.values() if isinstance(item, torch.Tensor)]
+        self._arrays = [item for item in memo.values() if isinstance(item, np.ndarray | bytearray)]
+        self._array_digests = self._list_array_digests()
+        # Otherwise, a change that is noticed may come with one that is not.
+        self._is_fully_watched = all(map(_is_watched, memo.values()))
         self._containers = [
-            item if isinstance(item, dict | list | set) else vars(item)
+            item if isinstance(item, _CONTAINER_TYPES) else vars(item)
             for item in memo.values()
-            if isinstance(item, dict | list | set) or hasattr(item, "__dict__")
+            if isinstance(item, _CONTAINER_TYPES) or hasattr(item, "__dict__")
         ]
         self._lengths = list(map(len, self._containers))
         # Live views. `named_parameters` alone would take a tenth of the time of a small encoder's forward pass.
@@ -134,20 +220,31 @@ class _WatchedCopy:
         self._items = list(chain.from_iterable(self._views))
         self._snapshots = [(item, item.copy()) for item in self._containers if _is_restorable(item)]
         self._versions = self._list_versions()
+        # `load_weights` never writes to the constants, so their digests are computed at most once.
+        trained_ids = set(map(id, self._trained_tensors.values()))
+        self._constants = _WatchedTensors([tensor for tensor in self._tensors if id(tensor) not in trained_ids])
+        self._weights = _WatchedTensors(list(self._trained_tensors.values()))
 
     def load_weights(self, weights: Weights) -> None:
         if weights:
+            del self._weights  # Its clones would force a copy of the previous weights.
             load_weights(self._trained_tensors, weights)
-            self._versions = self._list_versions()
+            self._versions, self._weights = self._list_versions(), _WatchedTensors(list(self._trained_tensors.values()))
 
     def undo_changes(self) -> bool:
-        """Restore the attributes and small containers. Return False if another change remains."""
+        """Restore the attributes and small containers. Return False if another change may remain."""
+        if self._constants.has_changed() or self._weights.has_changed():
+            return False
+        if self._list_array_digests() != self._array_digests:
+            return False
         if not self._has_changed():
             return True
+        if not self._is_fully_watched:
+            return False
         for container, snapshot in self._snapshots:
             if container or snapshot:
                 container.clear()
-                (container.extend if isinstance(container, list) else container.update)(snapshot)
+                (container.extend if isinstance(container, list | deque) else container.update)(snapshot)
         return not self._has_changed()
 
     def _has_changed(self) -> bool:
@@ -156,6 +253,9 @@ class _WatchedCopy:
             or list(map(len, self._containers)) != self._lengths
             or not all(map(operator.is_, chain.from_iterable(self._views), self._items))
         )
+
+    def _list_array_digests(self) -> list[tuple[tuple[int, ...], bytes]]:
+        return [(array.shape, blake3(array.tobytes()).digest()) for array in map(np.asarray, self._arrays)]
 
     def _list_versions(self) -> list[int]:
         return [tensor._version for tensor in self._tensors]
