@@ -533,6 +533,8 @@ class ProcessSettings(Struct, frozen=True, kw_only=True):
     model_version: str = ""
     # The first check that the plug-in failed when this machine started, if any.
     model_error: str = ""
+    # The model has a base whose digest this machine does not know, so its specification must not found the cluster.
+    lacks_base_digest: bool = False
     # The store accepts the writes of `expunge restore` without a leader, and sweeps nothing.
     is_restoring: bool = False
     # Random, and the same for all processes of one start of a supervisor.

@@ -117,6 +117,8 @@ class Deployment:
     model_error: str = ""
     # Why this machine lacks the default ensemble's model in the cluster's version. That ensemble may be deleted.
     missing_model_error: str = ""
+    # See `ProcessSettings.lacks_base_digest`.
+    lacks_base_digest: bool = False
     # The version of that model, if it was read from the peers. It overrides that of the data directory.
     inherited_model_version: str = ""
     start_id: str = field(default_factory=lambda: token_hex(16), compare=False)
@@ -245,6 +247,7 @@ class Deployment:
                 secrets_file=secrets_file,
                 model_version=stored.model_version if stored else "",
                 model_error=self.model_error,
+                lacks_base_digest=self.lacks_base_digest,
                 is_restoring=self.is_restoring,
                 start_id=self.start_id,
                 omitted_keys=self.omitted_keys,

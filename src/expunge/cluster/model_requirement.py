@@ -17,7 +17,6 @@ from expunge.cluster.launcher import Launcher
 from expunge.cluster.preparation import BaseAccess, prepare_model
 from expunge.cluster.quorum_synchronizer import fetch_quorum_records
 from expunge.errors import ExpungeError, InvalidInputError
-from expunge.models.bases import get_base_source
 from expunge.protocol import GetCatalog
 from expunge.services.leader_client import LeaderClient
 from expunge.transport.secrets_file import create_internal_pool
@@ -38,12 +37,18 @@ def prepare_deployment(
         model = prepare_model(specification, launcher, base_access)
         check_stored_model_version(deployment, model.version)
     except InvalidInputError as error:
-        if is_founding and get_base_source(specification.model) and asyncio.run(_has_founded_peer(deployment)):
+        # Only the model's class tells whether the option is the plug-in's own, which may have any type.
+        may_need_base = "base" in specification.model.options
+        if is_founding and may_need_base and asyncio.run(_has_founded_peer(deployment)):
             # No leader has answered, but the cluster exists, so its stores have the base.
             return prepare_deployment(deployment, launcher, is_new_cluster=False, is_joining=False)
         if not is_plug_in(specification) or is_founding:
             raise
-        deployment = dataclasses.replace(deployment, model_error="", missing_model_error=str(error))
+        # A node that has stored the model's version has run the model, so any digest is in its configuration.
+        lacks_digest = may_need_base and not (specification.model.base_digest or read_model_version(deployment))
+        deployment = dataclasses.replace(
+            deployment, model_error="", missing_model_error=str(error), lacks_base_digest=lacks_digest
+        )
         if is_joining:
             asyncio.run(check_promoted_model(deployment))
         logger.warning("starting without the configuration's plug-in, whose ensemble may be deleted: %s", error)
@@ -56,7 +61,7 @@ def prepare_deployment(
         # An existing cluster must still start, since it has erasures to honor. Its health shows the error.
         logger.error(model.error)
     config = replace(deployment.config, model=replace(deployment.config.model, base_digest=model.base_digest))
-    deployment = dataclasses.replace(deployment, config=config)
+    deployment = dataclasses.replace(deployment, config=config, lacks_base_digest=model.lacks_base_digest)
     store_deployment(deployment, model.version)
     return dataclasses.replace(deployment, model_error=model.error, missing_model_error="")
 

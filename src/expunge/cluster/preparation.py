@@ -26,6 +26,8 @@ class PreparedModel(msgspec.Struct, frozen=True):
     error: str
     # The specification's value, or else that of the base that was fetched.
     base_digest: str
+    # The model needs a base, and `base_digest` is empty.
+    lacks_base_digest: bool = False
 
 
 class BaseAccess(msgspec.Struct, frozen=True):
@@ -69,7 +71,7 @@ def prepare_model_in_process(specification: TrainingSpecification, base_access: 
     model = specification.model
     if needs_base(specification):
         if base_access is None or (digest := _provide_base(model, base_access)) is None:
-            return PreparedModel(find_model_version(specification), "", model.base_digest)
+            return PreparedModel(find_model_version(specification), "", model.base_digest, not model.base_digest)
         model = replace(model, base_digest=digest)
     # This machine may lack the ensemble's resources. A slot that has them runs all checks later.
     specification = replace(specification, model=replace(model, device="cpu", thread_count=1))

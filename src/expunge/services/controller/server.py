@@ -20,7 +20,6 @@ from expunge.control.leader.report_batches import ReportJobs
 from expunge.control.leader.term import MAX_COMMIT_SECONDS
 from expunge.data.tombstones.packing import unpack_user_lists
 from expunge.errors import ClusterReplacedError, ExpungeError, NotLeaderError, RolledBackError, UnavailableError
-from expunge.models.bases import get_base_source
 from expunge.services.clock import follow_hardware_clock
 from expunge.services.controller.archive_client import RollbackSuspectedError
 from expunge.services.controller.archive_monitor import ArchiveVerifier, VerifyArchiveAccess
@@ -262,8 +261,7 @@ class Controller:
 
     async def _check_identity(self) -> None:
         """The first leader records the cluster's identity, and no controller with another one may lead."""
-        model = self._settings.config.model
-        if get_base_source(model) and not model.base_digest and await self._store.read([IDENTITY_KEY]) == [None]:
+        if self._settings.lacks_base_digest and await self._store.read([IDENTITY_KEY]) == [None]:
             raise UnavailableError("this node has started without the base, so another must be the first leader")
         await self._store.compare_and_write({IDENTITY_KEY: None}, {IDENTITY_KEY: msgspec.json.encode(self._identity)})
         data, cluster_id = await self._store.read([IDENTITY_KEY, CLUSTER_ID_KEY])
