@@ -864,3 +864,8 @@ No program can decide these cases. Each entry has the argument.
 - [nginx writes an oversized chunked body to disk](bugs/nginx-writes-chunked-body-to-disk.md)
 - [The token for a worker's predictor could read metrics](bugs/derived-token-reads-metrics.md)
 - [A write through `.data` in a prediction changes later scores](bugs/models-data-write-in-prediction.md)
+- [A new correction with a placeholder id passes as an export, and removes records](bugs/import-takes-new-correction-for-export.md)
+- [A lowered first offset of a Kafka batch commits erasures unread](bugs/kafka-lowered-offset-skips-erasures.md)
+- [A lost base blocks a drain without being named](bugs/lost-base-blocks-drain-unnamed.md)
+- [A PyTorch module's NumPy attribute gives one version two scores](bugs/models-array-attribute-changes-scores.md)
+- [A plug-in with its own option `base` never gets a leader](bugs/plug-in-with-base-option-never-leads.md)

@@ -483,6 +483,8 @@ class PollSweep(Request[SweepView], frozen=True):
     # No peer has confirmed, directly before this poll, that the address of `node` leads to the sender. A leader that
     # needs the confirmation raises ConflictError.
     is_address_unconfirmed: bool = False
+    # The bases among `missing_copy_count`. Empty before 0.9.0.
+    missing_base_digests: tuple[str, ...] = ()
 
 
 # Gateways

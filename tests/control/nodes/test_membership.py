@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from expunge import protocol
+from expunge.config import ModelConfig
 from expunge.control.leader.polls import answer_poll
 from expunge.control.nodes.membership import (
     DRAINING_TIMEOUT_SECONDS,
@@ -186,6 +187,15 @@ def test_previous_directory_survives_the_loss_of_the_metadata(driver, directory,
     erasure_id = erase_and_rewrite(driver)
     sweep_all_nodes(driver, replace(MOVED_POLL, directory=directory, disk_list=disk_list))
     assert driver.get_state(erasure_id) == expected_state
+
+
+def test_missing_base_is_named_with_its_ensemble():
+    driver = ControlDriver(model=ModelConfig("package:Model", options={"base": "/source"}, base_digest="ab" * 32))
+    for digests, is_named in ((("ab" * 32,), True), (("cd" * 32,), False)):
+        driver.run_iteration(protocol.PollSweep(NODE, NODE.name, missing_copy_count=1, missing_base_digests=digests))
+        problems = create_status(driver.machine, "node-0", 0).problems
+        text = " ".join(problem.message for problem in problems if problem.code == "copies_missing")
+        assert (f"The base of ensemble default is missing on {NODE.name}." in text) == is_named
 
 
 def test_object_is_not_lost_while_a_draining_store_may_have_it(driver):

@@ -55,6 +55,24 @@ def _find_model_error(machine: ControlMachine, ensemble: EnsembleDefinition) -> 
     return f"Predictors on {', '.join(sorted(errors))} cannot load ensemble {ensemble.name}: {errors[min(errors)]}"
 
 
+def _describe_missing_base(machine: ControlMachine, ensemble: EnsembleDefinition) -> str | None:
+    if not (digest := ensemble.specification.model.base_digest):
+        return None
+    names = sorted(
+        name
+        for name, member in machine.membership.members.items()
+        if member.report
+        and digest in member.report.missing_base_digests
+        and not machine.membership.has_timed_out(member, machine.now)
+    )
+    if not names:
+        return None
+    return (
+        f"The base of ensemble {ensemble.name} is missing on {', '.join(names)}. If all nodes have lost it, repeat"
+        " the `expunge ensemble create` that named it, restore a backup, or delete that ensemble."
+    )
+
+
 def list_ensemble_problems(machine: ControlMachine) -> Iterator[Problem]:
     """Yield the models that cannot be loaded, and the problems of the unpromoted ensembles."""
     for ensemble in machine.shards.catalog.ensembles:
@@ -63,6 +81,8 @@ def list_ensemble_problems(machine: ControlMachine) -> Iterator[Problem]:
             yield create_problem("predictions_stopped" if shards[0].is_promoted else "ensemble_failing", f"{error}.")
         if ensemble.check_error:
             yield create_problem("model_nonconforming", f"In ensemble {ensemble.name}, {ensemble.check_error}.")
+        if message := _describe_missing_base(machine, ensemble):
+            yield create_problem("copies_missing", message)
         if shards[0].is_promoted:
             continue
         if indexes := [index for index, shard in enumerate(shards) if shard.record.has_failed_audit]:

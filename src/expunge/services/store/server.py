@@ -305,6 +305,7 @@ class Store:
         config, roles = self._settings.config, self._settings.node_roles
         known_view = self._references.view
         listed_attempt_id = self._bucket[0].last_listed_attempt_id if self._bucket else 0
+        missing_base_digests = tuple(self._bases.list_missing_digests())
         request = PollSweep(
             self._settings.node,
             self._disk_id,
@@ -315,7 +316,8 @@ class Store:
             certificate_expiry_time=find_near_expiry(config.cluster.tls, config.cluster.etcd_tls),
             reload_error=find_reload_error(self._settings),
             oldest_unwritten_seconds=self._directory.get_oldest_buffered_seconds(),
-            missing_copy_count=self._repairer.get_missing_copy_count() + len(self._bases.list_missing_digests()),
+            missing_copy_count=self._repairer.get_missing_copy_count() + len(missing_base_digests),
+            missing_base_digests=missing_base_digests,
             lost_keys=self._repairer.list_lost_keys(),
             counted_node_names=None if self._bucket else self._repairer.counted_node_names,
             unreachable_nodes=self._repairer.probes.list_unreachable_nodes(),
