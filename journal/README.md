@@ -242,6 +242,7 @@ before the split into subpackages.
 - [One ledger append for a wave](decisions/one-append.md)
 - [A lagging predictor copies another's version](decisions/versions-from-peers.md)
 - [The queues in front of one acknowledgment](decisions/acknowledgment-queues.md)
+- [One version and one sum at a wave's end](decisions/wave-end.md)
 
 ## Open bugs
 

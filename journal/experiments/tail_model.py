@@ -31,7 +31,7 @@ DEFAULTS = {"shards": 4096, "nodes": 48, "slots": 384, "records": 15_000.0, "era
 DEFAULTS |= {"compute": 0.25, "latency": 0.1, "spread": 0.2, "hop": 0.01, "wave_at": 6.0}
 DEFAULTS |= {"sum_base": 0.5, "sum_change": 0.0003, "delta": 0.08, "commit": 0.015, "commit_rate": 6e6}
 leader_model.REQUEST_ID_COUNT = 50_000
-PREDICTOR_COUNT = 6
+PREDICTOR_COUNT = 12
 MEAN_DELAY_SECONDS, CACHED_SUM_SECONDS = 0.02, 0.04
 LINK_RATE, MAX_SECONDS = 60e6, 30
 FUSION = SimpleNamespace(
@@ -146,7 +146,7 @@ async def run_wave(options):
     single_seconds = statistics.mean(cluster.durations["single", "acknowledged"])
     last_sums = [item for item in sums if -3 < item[0] < wave_seconds - last_job_seconds]
     print(f"{options.seed}: {wave_seconds=:.2f} {last_job_seconds=:.2f} {single_seconds=:.2f}", last_sums, flush=True)
-    return wave_seconds, wave_seconds - last_job_seconds, single_seconds
+    return wave_seconds, wave_seconds - last_job_seconds, single_seconds, len(last_sums)
 
 
 def measure_tail(options, seed):
@@ -165,7 +165,9 @@ def main():
     options = parser.parse_args()
     with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as pool:
         results = list(pool.map(partial(measure_tail, options), range(options.seed_count)))
-    print("mean wave, tail, single:", [round(statistics.mean(column), 2) for column in zip(*results, strict=True)])
+    print(
+        "mean wave, tail, single, sums:", [round(statistics.mean(column), 2) for column in zip(*results, strict=True)]
+    )
 
 
 if __name__ == "__main__":

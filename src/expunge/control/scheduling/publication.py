@@ -114,7 +114,7 @@ class ModelPublisher:
             if attempt.result and is_publishable and (index := shard.record.index) not in voters:
                 voters[index] = Voter(model.reference, model.checksum) if (model := attempt.result.model) else None
                 first_numbers[index] = attempt.prefetch_number
-        return Announcement(self.prefetch_number, voters, first_numbers)
+        return Announcement(self.prefetch_number, voters, first_numbers, self._group_number)
 
     def advance_models(self, now: float, unix_time: float) -> None:
         if not (result_count := self._attempts.count_results()):

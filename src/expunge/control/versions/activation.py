@@ -37,6 +37,8 @@ MAX_OFFER_COUNT = 3
 # The interval between paced activations doubles from the first value to the second. An acknowledgment waits as long.
 MIN_PACING_SECONDS = 1
 MAX_PACING_SECONDS = 16
+# For this long, a predictor that has missed the announcement of a group gets it before anything later.
+GROUP_REPLAY_SECONDS = 1
 
 
 class VersionSnapshot(NamedTuple):
@@ -55,6 +57,8 @@ class Announcement(NamedTuple):
     voters: dict[int, Voter | None]
     # By shard index, the number of the first announcement that had the model. An expected fence has none.
     first_numbers: dict[int, int]
+    # The number of the last announcement that added a group of models.
+    group_number: int = 0
 
     def split_voters(self, known_number: int) -> tuple[dict[int, Voter | None], tuple[int, ...]]:
         """Return the voters that the announcement `known_number` lacked, and the shard indexes of the others."""
@@ -63,6 +67,18 @@ class Announcement(NamedTuple):
         for index in repeated_indexes:
             del voters[index]
         return voters, repeated_indexes
+
+
+class _SentGroup(NamedTuple):
+    """The first reply with a group. It defines the voters of the group's whole sum."""
+
+    snapshot: VersionSnapshot
+    announcement: Announcement
+    expiry_time: float
+
+    def is_missed(self, request: PollVersion, now: float) -> bool:
+        is_behind = request.known_prefetch_number < self.announcement.prefetch_number
+        return is_behind and request.known_version <= self.snapshot.version and now < self.expiry_time
 
 
 _NO_SNAPSHOT = VersionSnapshot(VersionHeader(NO_VERSION, []), {})
@@ -76,6 +92,7 @@ class VersionActivator:
         self._committed = self._active = self._offer = _NO_SNAPSHOT
         self.announcement = Announcement(0, {}, {})
         self._sent_announcements = SentAnnouncements()
+        self._sent_group = _SentGroup(_NO_SNAPSHOT, self.announcement, -math.inf)
         # The offers that are not yet active, oldest first.
         self._open_offers: list[VersionSnapshot] = []
         self._offer_seconds = MIN_OFFER_SECONDS
@@ -133,6 +150,8 @@ class VersionActivator:
                 self._pacing_end_time = now + self._pacing_seconds
                 self._pacing_seconds = min(2 * self._pacing_seconds, MAX_PACING_SECONDS)
             self._activate_version(snapshot, now)
+        if self._has_unsent_group():
+            awaited_version = self._committed.version
         if awaited_version > self._offer.version and len(self._open_offers) < MAX_OFFER_COUNT and not is_paced:
             self._offer_committed_version(now, timeout_factor=1)
         # A predictor that has outlived an earlier cluster may state a higher version than this one has.
@@ -140,6 +159,10 @@ class VersionActivator:
         served_version = max((item for item in applied_versions if item <= self._committed.version), default=0)
         self.applied_version = max(self.applied_version, served_version)
         self.served_version = served_version if predictor_count else math.inf
+
+    def _has_unsent_group(self) -> bool:
+        is_new = self.announcement.group_number > self._sent_group.announcement.group_number
+        return is_new and bool(self.announcement.first_numbers)
 
     def _select_next_active(self, due_version: int, predictor_count: int, now: float) -> VersionSnapshot | None:
         if self._committed.version <= self.active_version:
@@ -215,6 +238,9 @@ class VersionActivator:
         One that starts gets no offer before it has applied a version, nor does one without a lease while activations
         are paced. One that knows a later version may have skipped or abandoned a replaced offer, so it gets that again
         when it becomes active.
+
+        The reducers compute a whole sum for each set of voters that is asked for. So all predictors get a group with
+        the same version and announcement, and derive the later ones from that sum (journal/decisions/wave-end.md).
         """
         is_catching_up = request.applied_version == NO_VERSION or (
             not request.has_lease and now < self._pacing_end_time
@@ -225,10 +251,14 @@ class VersionActivator:
         is_skipped = request.known_active_version < active_version < known_version
         is_skipped = is_skipped and not holds_version(request, active_version)
         snapshot = self._active if needs_active or is_skipped else self._offer
-        prefetch_number, version = request.known_prefetch_number, snapshot.header.version
-        is_announced = snapshot is self._committed and self.announcement.prefetch_number != prefetch_number
-        if is_announced:
-            prefetch_number = self.announcement.prefetch_number
+        announcement, group = self.announcement, self._sent_group
+        is_announced = snapshot is self._committed and announcement.prefetch_number != request.known_prefetch_number
+        if is_announced and self._has_unsent_group():
+            self._sent_group = _SentGroup(snapshot, announcement, now + GROUP_REPLAY_SECONDS)
+        elif snapshot.version >= group.snapshot.version and not is_starting and group.is_missed(request, now):
+            snapshot, announcement, is_announced = group.snapshot, group.announcement, True
+        version = snapshot.version
+        prefetch_number = announcement.prefetch_number if is_announced else request.known_prefetch_number
         has_changes = (
             version > known_version
             or active_version > request.known_active_version
@@ -241,7 +271,7 @@ class VersionActivator:
             self._predictors.record_sent_announcement(prefetch_number, now)
         if (state := self.get_reply_state()) != self._reply_state:
             self._reply_state, self._replies = state, {}
-        key = (version, known_version, is_skipped, is_announced, request.known_prefetch_number, bool(nodes))
+        key = (version, known_version, is_skipped, prefetch_number, request.known_prefetch_number, bool(nodes))
         if (update := self._replies.get(key)) is None or (nodes and update.nodes is not nodes):
             has_base = known_version <= version or is_skipped
             deltas = self._page_log.find_delta(known_version, version) if has_base else None
@@ -250,9 +280,7 @@ class VersionActivator:
             pages = {index: snapshot.pages[index] for index in changed_indexes} if deltas is None else {}
             # The checksums are those of the stored pages.
             header = replace(snapshot.header, page_checksums={})
-            voters, repeated = (
-                self.announcement.split_voters(request.known_prefetch_number) if is_announced else ({}, ())
-            )
+            voters, repeated = announcement.split_voters(request.known_prefetch_number) if is_announced else ({}, ())
             update = VersionUpdate(
                 header, pages, prefetch_number, nodes, voters, deltas or {}, active_version, repeated
             )
