@@ -8,6 +8,7 @@ segment, so they keep the GIL, which a thread can wait 5 ms to get back.
 """
 
 from collections.abc import Sequence
+from typing import Any
 
 import numba
 import numpy as np
@@ -145,12 +146,13 @@ def scan_rows(
     field_bytes: int,
     max_row_count: int,
     user_words: np.ndarray,
-) -> tuple[np.ndarray, ...]:
+) -> tuple[Any, ...]:
     """Find the rows from `position` on, and read in the same pass what a train job needs.
 
     The fields start with the label, the index in `user_words`, and the size of each of STRING_COUNT strings. The row
     continues with HASH_BYTES and those strings. Return the start of each row, the first strings with their offsets, the
-    labels, the record hashes, the user indexes, and each user's hash. Raise IndexError for a row that does not fit.
+    labels, the record hashes, the user indexes, each user's hash, and the size of all rows. Raise IndexError for a row
+    that does not fit.
     """
     end = len(data) - PADDING_BYTES
     starts, offsets = np.empty(max_row_count, np.int64), np.empty(max_row_count + 1, np.int64)
@@ -165,7 +167,7 @@ def scan_rows(
         _prepare_field(fields, 2),
     )
     other_fields, row = (_prepare_field(fields, 3), _prepare_field(fields, 4), _prepare_field(fields, 5)), uint64(0)
-    offsets[0] = value_bytes = 0
+    offsets[0] = value_bytes = row_bytes = 0
     while position < end:
         if data[uint64(position)] == 0:
             position += 1 if load_word(data, uint64(position)) else 8
@@ -187,7 +189,7 @@ def scan_rows(
         _copy_with_surplus(data, hashes_start + HASH_BYTES, size, values, value_bytes)
         row += uint64(1)
         offsets[row] = value_bytes = value_bytes + size
-        position = row_end
+        position, row_bytes = row_end, row_bytes + row_end - position
     count = int64(row)
     inputs = values[:value_bytes], offsets[: count + 1]
-    return starts[:count], *inputs, labels[:count], record_hashes[:count], user_indexes[:count], users
+    return starts[:count], *inputs, labels[:count], record_hashes[:count], user_indexes[:count], users, row_bytes

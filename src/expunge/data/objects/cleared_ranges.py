@@ -16,14 +16,19 @@ def encode_ranges(ranges: np.ndarray) -> bytes:
     return ranges[ranges[:, 0].argsort()].astype("<u4").tobytes()
 
 
-def decode_ranges(ranges: bytes) -> list[list[int]]:
+def _get_bounds(ranges: bytes) -> np.ndarray:
     if len(ranges) % 8:
         raise InvalidInputError(f"a list of ranges has {len(ranges)} bytes, expected a multiple of 8")
-    return np.frombuffer(ranges, "<u4").reshape(-1, 2).tolist()  # type: ignore[no-any-return]
+    return np.frombuffer(ranges, "<u4").reshape(-1, 2)
+
+
+def decode_ranges(ranges: bytes) -> list[list[int]]:
+    return _get_bounds(ranges).tolist()  # type: ignore[no-any-return]
 
 
 def clear_ranges(data: memoryview, ranges: bytes, data_offset: int = 0) -> None:
     """Clear the parts of `ranges` that lie in `data`, which starts at `data_offset` of its object."""
-    for start, end in decode_ranges(ranges):
-        if part := data[max(start - data_offset, 0) : max(end - data_offset, 0)]:
-            part[:] = bytes(len(part))
+    bounds = np.minimum(np.maximum(_get_bounds(ranges).astype(np.int64) - data_offset, 0), len(data))
+    for start, end in bounds.tolist():
+        if start < end:
+            data[start:end] = bytes(end - start)

@@ -18,7 +18,7 @@ be encoded in the same way without them (`RowSegmentReader.retains_values`).
 """
 
 import functools
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import Annotated, Protocol
 
 import msgspec
@@ -55,6 +55,7 @@ _NULL_LABEL = 2
 _VALIDITY_SUFFIX = "/is_valid"
 _EXTRA_FEATURES = "extra_features"
 _NULLABLE_FIELD_NAMES = ("created_at", "weight")
+_INDIRECT_FIELD_NAMES = ("labels", *_NULLABLE_FIELD_NAMES)
 _Count = Annotated[int, msgspec.Meta(ge=0, lt=2**32)]
 # The bit offset, the width and the minimum. The limits keep a read within PADDING_BYTES of the row's start.
 _Field = tuple[
@@ -112,8 +113,8 @@ def _deduplicate_hashes(hashes: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
     return hashes.compress(is_first, axis=0), indexes
 
 
-def _count_field_bytes(fields: np.ndarray) -> int:
-    return (int((fields[:, 0] + fields[:, 1]).max()) + 7) // 8
+def _count_field_bytes(fields: Iterable[Sequence[int]]) -> int:
+    return (max([offset + width for offset, width, _ in fields]) + 7) // 8
 
 
 def _encode_columns(columns: dict[str, np.ndarray]) -> tuple[np.ndarray, list[np.ndarray]]:
@@ -168,7 +169,7 @@ def encode_segment(table: pa.Table) -> tuple[memoryview, ByteRange]:
     header += bytes(-len(header) % 8)
     prefix = b"".join([header, distinct_users[:, 0].tobytes(), label_values])
 
-    field_bytes = _count_field_bytes(fields)
+    field_bytes = _count_field_bytes(named_fields.values())
     row_sizes = sum((columns[name] for name in strings), np.int64(field_bytes + HASH_BYTES))
     row_ends = len(prefix) + np.cumsum(row_sizes)
     data, starts = np.zeros(row_ends[-1] + PADDING_BYTES, np.uint8), row_ends - row_sizes
@@ -235,21 +236,15 @@ class RowSegmentReader:
             or self._field_names[: 2 + STRING_COUNT] != ["label", "user_hash", *header.string_names]
         ):
             raise InvariantError(f"the header of a segment does not describe its {len(data)} bytes")
-        self._field_bytes = _count_field_bytes(self._fields)
+        self._field_bytes = _count_field_bytes(header.fields.values())
         user_words = self.data[self._filter_offset : self._labels_offset].view(np.uint64)
         try:
-            self._starts, *self._inputs, self._labels, self._record_hashes, self._user_indexes, self._users = (
-                packed_rows.scan_rows(
-                    self.data,
-                    self._rows_offset,
-                    self._fields,
-                    self._field_bytes,
-                    header.row_count,
-                    user_words,
-                )
+            *columns, self._row_bytes = packed_rows.scan_rows(
+                self.data, self._rows_offset, self._fields, self._field_bytes, header.row_count, user_words
             )
         except IndexError as error:
             raise InvariantError(f"a row of a segment points outside its {len(data)} bytes") from error
+        self._starts, *self._inputs, self._labels, self._record_hashes, self._user_indexes, self._users = columns
         self.row_count, expected_count = len(self._starts), np.count_nonzero(self.data[header_end:count_end])
         if not 0 < self.row_count == expected_count:
             raise InvariantError(f"a segment has {self.row_count} rows, expected {expected_count}")
@@ -284,12 +279,14 @@ class RowSegmentReader:
 
     def list_cleared_ranges(self, rows: np.ndarray) -> tuple[bytes, int]:
         """Return the ranges to clear in order to remove `rows`, and the size of the rows that then remain."""
-        sizes = self._field_bytes + HASH_BYTES + np.sum(list(map(self._read_field, self._header.string_names)), axis=0)
-        ranges = [np.column_stack([self._starts[rows], self._starts[rows] + sizes[rows]])]
+        starts = self._starts[rows]
+        string_sizes = (packed_rows.read_field(self.data, starts, self._fields, 2 + i) for i in range(STRING_COUNT))
+        sizes = sum(string_sizes, np.int64(self._field_bytes + HASH_BYTES))
+        ranges = [np.column_stack([starts, starts + sizes])]
         ranges.append(self._count_offset + np.array([[self.row_count - len(rows), self.row_count]]))
         word_starts = self._filter_offset + 8 * _find_unused_entries(self._user_indexes, rows)
         ranges.append(np.column_stack([word_starts, word_starts + 8]))
-        return encode_ranges(np.concatenate(ranges)), int(sizes.sum() - sizes[rows].sum())
+        return encode_ranges(np.concatenate(ranges)), int(self._row_bytes - sizes.sum())
 
     def retains_values(self, rows: np.ndarray) -> bool:
         """Return whether the segment would show more than the position and size of a row, once `rows` are cleared.
@@ -299,7 +296,12 @@ class RowSegmentReader:
         starts = np.delete(self._starts, rows)
         # These fields hold a position and sizes.
         layout_names = {"user_hash", *self._header.string_names}
-        indexes = {name: index for index, name in enumerate(self._field_names) if name not in layout_names}
+        indexes = {
+            name: index
+            for index, (name, (_, width, _)) in enumerate(self._header.fields.items())
+            # Every row has the value of a field without bits. The dictionary and the nulls depend on their fields.
+            if name not in layout_names and (width or name.removesuffix(_VALIDITY_SUFFIX) in _INDIRECT_FIELD_NAMES)
+        }
         columns = {
             name: packed_rows.read_field(self.data, starts, self._fields, index) for name, index in indexes.items()
         }
@@ -309,7 +311,8 @@ class RowSegmentReader:
                 return True
         fields, field_values = _encode_columns(columns)
         has_same_fields = np.array_equal(fields[:, 1:], self._fields[list(indexes.values()), 1:])
-        return not has_same_fields or not all(map(np.array_equal, field_values, columns.values()))
+        pairs = zip(field_values, columns.values(), strict=True)
+        return not has_same_fields or not all(new is old or np.array_equal(new, old) for new, old in pairs)
 
     def count_row_bytes(self) -> int:
         """Return the size of all rows, including the cleared ones."""

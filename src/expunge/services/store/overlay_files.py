@@ -110,10 +110,13 @@ class _Base(NamedTuple):
     overlay: Overlay
     # The start and the end of each write.
     extents: list[list[int]]
+    cost_bytes: int
 
-    @property
-    def cost_bytes(self) -> int:
-        return SYNC_COST_BYTES + sum(max(end - start, OPERATION_COST_BYTES) for start, end in self.extents)
+
+def _create_base(path: str, object_path: str, overlay: Overlay) -> _Base:
+    extents = list_extents(overlay.ranges)
+    cost_bytes = SYNC_COST_BYTES + sum(max(end - start, OPERATION_COST_BYTES) for start, end in extents)
+    return _Base(path, object_path, overlay, extents, cost_bytes)
 
 
 def clear_bases(directory: str, files: FileGroups, pacing: Pacing) -> None:
@@ -139,7 +142,7 @@ def clear_bases(directory: str, files: FileGroups, pacing: Pacing) -> None:
             overlay, status = overlay_files[names[name]].get(name) if name in names else None, os.stat(base_path)
             if overlay and overlay.predecessor_name == predecessor_name:
                 if status.st_nlink == 1 and is_overwritten_in_place(os.path.dirname(directory)):
-                    bases.append(_Base(base_path, path, overlay, list_extents(overlay.ranges)))
+                    bases.append(_create_base(base_path, path, overlay))
                     continue
                 _verify_object(data := read_object_range(path), overlay)
                 replace_files({path: data}, should_sync=True, pacing=pacing)
