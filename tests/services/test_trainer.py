@@ -15,10 +15,12 @@ from expunge.errors import AttemptClosedError, UnavailableError
 from expunge.formats import ByteRange
 from expunge.models.pins import add_pin
 from expunge.protocol import AnnounceJobEnd, FailJob, FinishShardJob, Job, JobAssignment, OfferedJob, PinModel, PollJobs
+from expunge.services import object_access
 from expunge.services.tombstone_follower import TombstoneFollower
 from expunge.services.trainer.audit_ledger import AuditLedger
 from expunge.services.trainer.server import Trainer
 from expunge.storage.ledger.client import create_entry_item
+from expunge.storage.objects.local_objects import LocalObjects
 from tests.support.in_memory_shard import ONE_SHARD, InMemoryShard, compute_expected_digest, create_record
 
 RECORDS = [create_record(f"u{index}", index % 3) for index in range(12)]
@@ -88,14 +90,14 @@ class ScriptedCluster:
 
 
 @contextlib.asynccontextmanager
-async def run_trainer(min_slice_seconds: float = 0) -> AsyncIterator[ScriptedCluster]:
+async def run_trainer(min_slice_seconds: float = 0, local_objects=None) -> AsyncIterator[ScriptedCluster]:
     config = Config(ensemble=ONE_SHARD.ensemble, training=TrainingConfig(min_slice_seconds=min_slice_seconds))
     settings = ProcessSettings(
         role="trainer", node=NodeConfig("node-0"), node_directory="", config=config, secrets=generate_secrets()
     )
     cluster, stop = ScriptedCluster(), asyncio.Event()
     cluster.follower = TombstoneFollower(cluster, cluster.shard.key, None)
-    trainer = Trainer(settings, cluster, cluster, cluster.follower, AuditLedger(cluster))
+    trainer = Trainer(settings, cluster, cluster, cluster.follower, AuditLedger(cluster), local_objects)
     async with asyncio.timeout(120), asyncio.TaskGroup() as tasks:
         cluster.trainer_task = tasks.create_task(trainer.run_until_stopped(stop))
         yield cluster
@@ -256,3 +258,21 @@ async def test_audit_matches_while_an_erasure_of_its_shard_is_pending() -> None:
         await cluster.assign_jobs(cluster.shard.create_job("audit"))
         outcome = (await cluster.reports.get()).outcome
         assert outcome.served_digest == outcome.computed_digest == compute_expected_digest(RECORDS)
+
+
+async def test_job_recomputes_the_checkpoints_that_another_node_does_not_send(tmp_path, monkeypatch) -> None:
+    monkeypatch.setattr(object_access, "_MIN_SHARED_BYTES", 2**30)
+    async with run_trainer(local_objects=LocalObjects(None, NodeConfig("reader"), str(tmp_path))) as cluster:
+        shard = cluster.shard
+        await cluster.assign_jobs(shard.create_job("train"))
+        slice_count = (await cluster.reports.get()).slice_count
+        shard.train()
+        cluster.frozen_keys = {entry.reference.key for entry in shard.read_manifest().checkpoints}
+        for key in shard.objects.data.keys() - cluster.frozen_keys:
+            (path := tmp_path / "objects" / key).parent.mkdir(parents=True, exist_ok=True)
+            path.write_bytes(shard.objects.data[key])
+        shard.erase(erasure=["u2"])
+        await cluster.assign_jobs(shard.create_job("train"))
+        report = await cluster.reports.get()
+        assert cluster.has_frozen_read.is_set() and report.trained_slice_count == slice_count
+        assert report.model.weights_digest == compute_expected_digest(RECORDS[:2] + RECORDS[3:])

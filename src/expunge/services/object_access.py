@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import sys
 import threading
 from collections.abc import Callable, Coroutine, Iterator, Mapping
@@ -9,7 +10,7 @@ from concurrent.futures import CancelledError, Future, ThreadPoolExecutor
 from typing import Any, TypeVar, cast
 
 from expunge.data.objects.cleared_ranges import ObjectPatch
-from expunge.errors import ExpungeError, OverloadedError
+from expunge.errors import ExpungeError, ObjectUnavailableError, OverloadedError
 from expunge.formats import ByteRange, ObjectReference
 from expunge.services.trainer.compute_lock import ComputeLock
 from expunge.storage.objects.interface import ObjectStore
@@ -166,6 +167,9 @@ class LocalObjectAccess(BlockingObjectAccess):
     """Reads this node's copies on `executor`, and shares packs with the store. The object store serves the rest.
 
     With `is_inline`, the calling thread reads. That takes less CPU time, and so less time when no core is idle.
+
+    While this node has had every whole object of the job, the job can recompute a checkpoint without any other machine.
+    Its reads of other nodes' unreplicated checkpoints then fail `checkpoint_timeout_seconds` after the first of them.
     """
 
     def __init__(
@@ -176,8 +180,11 @@ class LocalObjectAccess(BlockingObjectAccess):
         executor: ThreadPoolExecutor,
         is_inline: bool,
         io_class: IoClass = IoClass.INGEST,
+        checkpoint_timeout_seconds: float = math.inf,
     ) -> None:
         super().__init__(object_store, loop, io_class)
+        self._checkpoint_timeout_seconds = checkpoint_timeout_seconds
+        self._first_checkpoint_time = math.inf
         self._local_objects = local_objects
         self._executor = executor
         self._is_inline = is_inline
@@ -192,6 +199,7 @@ class LocalObjectAccess(BlockingObjectAccess):
 
     def start_get(self, reference: ObjectReference) -> Future[Data]:
         if not self._local_objects.prefetch_file(reference.key):
+            self._checkpoint_timeout_seconds = math.inf
             return super().start_get(reference)
         if self._is_inline:
             return _DeferredCall(lambda: self._read_object(reference))
@@ -204,12 +212,24 @@ class LocalObjectAccess(BlockingObjectAccess):
 
         async def read_missing_ranges() -> list[Data]:
             missing = [item for item, copy in zip(ranges, copies, strict=True) if copy is None]
-            fetched = iter(await self._get_ranges(missing))
+            is_recomputable = all(item.node not in ("", self._local_objects.node_name) for item, _ in missing)
+            fetched = iter(await (self._get_remote_checkpoints if is_recomputable else self._get_ranges)(missing))
             return [next(fetched) if copy is None else copy for copy in copies]
 
         if None in copies:
             return self.start_operation(read_missing_ranges())
         return create_completed_future(cast(list[Data], copies))
+
+    async def _get_remote_checkpoints(self, ranges: list[tuple[ObjectReference, ByteRange]]) -> list[Data]:
+        timeout_seconds, now = self._checkpoint_timeout_seconds, self._loop.time()
+        if timeout_seconds == math.inf:
+            return await self._get_ranges(ranges)
+        self._first_checkpoint_time = min(self._first_checkpoint_time, now)
+        if now < (deadline := self._first_checkpoint_time + timeout_seconds):
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout_at(deadline):
+                    return await self._get_ranges(ranges)
+        raise ObjectUnavailableError(f"{ranges[0][0].node} has not sent the checkpoints within {timeout_seconds=:.2f}")
 
     def open_pack(self, key: str, is_droppable: bool = False) -> PackWriter:
         if sys.platform != "linux":

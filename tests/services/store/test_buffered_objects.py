@@ -158,6 +158,30 @@ def count_shared_buffers(signature: bytes) -> int:
     return sum(signature in data for data in read_shared_buffers(os.getpid()))
 
 
+@pytest.mark.parametrize("has_segments", [True, False])
+async def test_job_stops_waiting_for_checkpoints_that_it_can_recompute_locally(tmp_path, has_segments: bool) -> None:
+    async with run_buffering_cluster(tmp_path) as cluster:
+        block = await put_pack(cluster), ByteRange(0, len(DATA), compute_digest(DATA))
+        segment = await cluster.open_objects().put("shard-0/1-segment-0", b"records")
+        await wait_until_async(lambda: len(cluster.list_holders(segment.key)) == 3)
+        if not has_segments:
+            cluster.get_path(1, segment.key).unlink()
+
+        def open_access(node_index: int, timeout_seconds: float) -> LocalObjectAccess:
+            local_objects = LocalObjects(cluster.pool, cluster.nodes[node_index], cluster.get_directory(node_index))
+            objects, loop = cluster.open_objects(node_index), asyncio.get_running_loop()
+            return LocalObjectAccess(objects, loop, local_objects, None, True, IoClass.INGEST, timeout_seconds)
+
+        assert await asyncio.wrap_future(open_access(0, 0).start_get_ranges([block])) == [DATA]
+        assert await asyncio.wrap_future(open_access(1, NEVER_SECONDS).start_get_ranges([block])) == [DATA]
+        access = open_access(1, 0.01)
+        assert await asyncio.to_thread(lambda: access.start_get(segment).result()) == b"records"
+        await cluster.freeze_node(0)
+        for _ in range(2):
+            with pytest.raises(ObjectUnavailableError, match="within timeout" if has_segments else "no reachable"):
+                await asyncio.wrap_future(access.start_get_ranges([block]))
+
+
 async def test_dropped_pack_leaves_the_trainer_without_a_garbage_collection(tmp_path) -> None:
     signature = random.Random(1).randbytes(64)
 

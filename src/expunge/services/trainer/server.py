@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import logging
+import math
 import secrets
 import threading
 import traceback
@@ -65,6 +66,10 @@ _MAX_OFFER_COUNT = 2 * (1 + MAX_ENDING_JOBS)
 _FILE_THREAD_COUNT = 2
 # A thread that outlives the cancellation of its job by this long, as on a stalled disk, restarts the trainer.
 CANCELLATION_TIMEOUT_SECONDS = 30
+# A busy store sends a checkpoint within this time, and recomputing one costs far more CPU time than reading it.
+MIN_CHECKPOINT_TIMEOUT_SECONDS = 0.25
+# A job also reads its segments and writes its checkpoints.
+_JOB_TO_TRAINING_TIME_RATIO = 2
 
 
 def _select_io_class(job: Job, ensemble: EnsembleDefinition) -> IoClass:
@@ -111,6 +116,8 @@ class Trainer:
         self._checks: dict[int, asyncio.Task[None]] = {}
         self._stop = asyncio.Event()
         self._batch_indexes = BatchIndexCache()
+        # By ensemble id: the last estimate of a retrain from nothing. The shards of an ensemble have similar sizes.
+        self._full_training_seconds: dict[int, float] = {}
         # Rewrites have their own thread, so that purging never waits for a long retrain.
         self._training_executor = ThreadPoolExecutor(1 + MAX_ENDING_JOBS, "training")
         # By ensemble id, so that no job waits for the cancelled job of a slower ensemble.
@@ -205,6 +212,8 @@ class Trainer:
                 report = await self._run_job(job)
                 if job.kind == "train" and isinstance(report, FinishShardJob):
                     self._offers[job.attempt_id] = OfferedJob(job, report)
+                    if report.full_training_seconds:
+                        self._full_training_seconds[job.ensemble.id] = report.full_training_seconds
                     if self._prefetcher and report.model and job.ensemble.is_ready:
                         self._prefetcher.start_prefetch(report.model)
         except Exception as error:
@@ -255,6 +264,7 @@ class Trainer:
                 self._file_executor,
                 is_inline,
                 io_class,
+                self._compute_checkpoint_timeout(job),
             )
 
         def commit_checkpoints(manifest: ObjectReference) -> None:
@@ -314,6 +324,12 @@ class Trainer:
                 plug_in_job.abort()
             if not future.done():
                 loop.call_later(CANCELLATION_TIMEOUT_SECONDS, self._stop_if_running, future, job.attempt_id)
+
+    def _compute_checkpoint_timeout(self, job: Job) -> float:
+        """A job that waits as long as a retrain from nothing takes needs at most twice the better choice's time."""
+        training_seconds = self._full_training_seconds.get(job.ensemble.id, math.inf)
+        retrain_seconds = _JOB_TO_TRAINING_TIME_RATIO * training_seconds if job.kind == "train" else math.inf
+        return max(MIN_CHECKPOINT_TIMEOUT_SECONDS, retrain_seconds)
 
     async def _load_tombstones(self, job: Job) -> tuple[TombstoneIndex, AuditTombstones]:
         head = job.snapshot.ledger_head

@@ -16,7 +16,6 @@ from expunge.errors import OverloadedError
 from expunge.formats import ObjectReference
 from expunge.models.memory_files import create_memory_descriptor
 from expunge.storage.objects.files import CorruptCopyError, get_object_path, get_objects_directory, read_file_range
-from expunge.storage.objects.overlays import open_descriptor
 from expunge.storage.objects.partial_copies import read_partial_copy
 from expunge.storage.objects.protocol import CopySharedBuffer, ObjectRange
 from expunge.transport.rpc import RpcPool
@@ -61,15 +60,19 @@ class LocalObjects:
     def __init__(self, pool: RpcPool, node: NodeConfig, node_directory: str) -> None:
         self._pool = pool
         self._node = node
+        self.node_name = node.name
         self._directory = get_objects_directory(node_directory)
         self._free_buffers: deque[SharedBuffer] = deque(maxlen=_MAX_FREE_BUFFERS)
 
     def prefetch_file(self, key: str) -> bool:
         """Start to read the file of `key` into the page cache. Return False if it cannot be opened."""
         try:
-            with open_descriptor(get_object_path(self._directory, key)) as descriptor:
+            descriptor = os.open(get_object_path(self._directory, key), os.O_RDONLY)
+            try:
                 if sys.platform == "linux":
                     os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_WILLNEED)
+            finally:
+                os.close(descriptor)
         except OSError:
             return False
         return True
@@ -77,7 +80,8 @@ class LocalObjects:
     def read_range(self, object_range: ObjectRange) -> bytes | memoryview | None:
         """Return the verified bytes, or None if this node has no valid file."""
         try:
-            return read_file_range(self._directory, object_range) or read_partial_copy(self._directory, object_range)
+            # On a large cluster, few nodes have the whole of a live batch.
+            return read_partial_copy(self._directory, object_range) or read_file_range(self._directory, object_range)
         except CorruptCopyError:
             return None
 
