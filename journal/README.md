@@ -243,6 +243,7 @@ before the split into subpackages.
 - [A lagging predictor copies another's version](decisions/versions-from-peers.md)
 - [The queues in front of one acknowledgment](decisions/acknowledgment-queues.md)
 - [One version and one sum at a wave's end](decisions/wave-end.md)
+- [A job's fixed costs](decisions/job-fixed-costs.md)
 
 ## Open bugs
 

@@ -21,12 +21,14 @@ from msgspec.structs import replace
 
 from benchmarks.several_labels import RECORDS_PER_SHARD, WAVE_USERS_PER_SHARD, iterate_records
 from expunge.config import EnsembleConfig, ModelConfig, NodeConfig, TrainingSpecification
+from expunge.data.objects.batches import list_ranges
 from expunge.data.records.schema import validate_records
 from expunge.files.synthetic import FULL_RECORD_COUNT, SyntheticData
-from expunge.formats import ObjectReference
+from expunge.formats import ByteRange, ObjectReference
 from expunge.models.registry import load_model
 from expunge.services import object_access
 from expunge.storage.objects.local_objects import LocalObjects
+from expunge.storage.objects.partial_copies import encode_partial_copy, get_partial_copy_key
 from expunge.training.jobs import run_job
 from expunge.training.objects import create_completed_future
 from expunge.training.slice_training import train_table
@@ -79,6 +81,10 @@ def measure_cases(process_index: int) -> list[list[float]]:
     with tempfile.TemporaryDirectory(prefix="job-cost-") as directory:
         access, durations, profile = FileAccess(directory), {case: [] for case in arguments.cases}, cProfile.Profile()
         for key, data in shard.objects.data.items():
+            if key.startswith("batches/") and len(data) < 10**6:  # As on a node that does not own the batch.
+                index_range = ByteRange(0, int.from_bytes(data[16:24], "little"), b"")
+                ranges = [index_range, *list_ranges(data[: index_range.size]).values()]
+                key, data = get_partial_copy_key(key), encode_partial_copy(memoryview(data), ranges)
             (access.directory / key).parent.mkdir(parents=True, exist_ok=True)
             (access.directory / key).write_bytes(data)
         barrier.wait()

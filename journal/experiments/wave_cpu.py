@@ -33,7 +33,8 @@ def sample_counters() -> Counter:
     counters = Counter()
     for role, process in processes:
         for path in Path(f"/proc/{process.pid}/task").glob("*/schedstat"):
-            counters[f"{role}_ms"] += int(path.read_text().split()[0]) / 1e6
+            counters[f"{role}_ms"] += (milliseconds := int(path.read_text().split()[0]) / 1e6)
+            counters[f"{role}_loop_ms"] += milliseconds * (path.parent.name == str(process.pid))
             status = path.with_name("status").read_text()
             counters[f"{role}_wakeups"] += int(status.partition("\nvoluntary_ctxt_switches:")[2].split()[0])
         counters[f"{role}_faults"] += int(Path(f"/proc/{process.pid}/stat").read_text().rpartition(")")[2].split()[7])
@@ -67,10 +68,10 @@ async def run_waves() -> None:
         for wave_number in range(arguments.waves):
             user_ids = [str(next(users)) for _ in range(arguments.users * arguments.shards)]
             if arguments.live_records:
+                records = synthetic.generate_live(arguments.live_records * arguments.shards, wave_number).to_pylist()
                 with endpoints.create_client() as client:
-                    client.ingest(
-                        synthetic.generate_live(arguments.live_records * arguments.shards, wave_number).to_pylist()
-                    )
+                    for index in range(arguments.live_batches):
+                        client.ingest(records[index :: arguments.live_batches])
             with measure_stage("wave"):
                 trace = await gateway.erase(msgspec.json.encode({"user_ids": user_ids}), "retrained")
             with measure_stage("purge"):
@@ -84,6 +85,7 @@ parser.add_argument("--shards", type=int, default=16)
 parser.add_argument("--records", type=int, default=244_000, help="of each shard")
 parser.add_argument("--users", type=int, default=122, help="erased from each shard")
 parser.add_argument("--live-records", type=int, default=0, help="ingested for each shard before each wave")
+parser.add_argument("--live-batches", type=int, default=1, help="the number of requests that hold them")
 parser.add_argument("--slots", type=int, default=1, help="of each of the three nodes")
 parser.add_argument("--newest-share", type=float, default=1, help="of the users, from which the waves draw")
 parser.add_argument("--waves", type=int, default=3)

@@ -68,3 +68,20 @@ def test_slice_beyond_every_size_limit_is_stored_and_trained_in_parts(monkeypatc
     assert max(segment.size for segment in segments) < 16_000
     shard.rewrite()
     assert len(set(segments) - set(shard.read_manifest().list_segments())) == 1
+
+
+def test_job_of_an_erasure_leaves_the_merge_of_a_delta_to_the_next_job() -> None:
+    shard, records = InMemoryShard(), [create_record(f"u{index}", 0) for index in range(411)]
+    for batch in (records[:400], records[400:409]):
+        shard.ingest(batch)
+        shard.train()
+    records += [create_record(f"new{index}", 0) for index in range(30)]
+    shard.ingest(records[411:])
+    shard.train()
+    shard.ingest(records[409:410])
+    shard.erase(erasure=["u0"])
+    assert shard.train().model.weights_digest == compute_expected_digest(records[1:410] + records[411:])
+    assert [segment.row_count for segment in shard.read_manifest().partitions[0].list_segments()] == [400, 40]
+    shard.ingest(records[410:411])
+    assert shard.train().model.weights_digest == compute_expected_digest(records[1:])
+    assert [segment.row_count for segment in shard.read_manifest().partitions[0].list_segments()] == [440]

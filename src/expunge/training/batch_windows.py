@@ -34,7 +34,7 @@ class BatchWindow(NamedTuple):
 
     def select_records(self, start: RecordKey, end: RecordKey) -> pa.Table | None:
         """Return the records in [`start`, `end`), or None if there are none."""
-        if self.table is None:
+        if self.table is None or not len(self.keys.hashes) or self.keys.slice_indexes.item(0) > end.slice_index:
             return None
         first_row, end_row = self.keys.find_row(start), self.keys.find_row(end)
         return self.table.slice(first_row, end_row - first_row) if first_row < end_row else None

@@ -4,6 +4,7 @@ It also leaves out the obsolete ones (`record_filter.py`).
 A partition is named by its position in the manifest. A shard without partitions has one empty one, at position 0.
 """
 
+import bisect
 import itertools
 from collections.abc import Collection, Iterator, Sequence
 from typing import NamedTuple
@@ -145,8 +146,11 @@ class ShardReader:
             return []
         if self._window.end != MAX_KEY:
             return self.positions
-        rows = list(map(self._window.keys.find_row, self.bounds))
-        return [position for position in self.positions if rows[position] < rows[position + 1]]
+        keys, positions, row = self._window.keys, [], 0
+        while row < len(keys.hashes):
+            positions.append(bisect.bisect_right(self.bounds, keys.get_key(row)) - 1)
+            row = keys.find_row(self.bounds[positions[-1] + 1])
+        return positions
 
     def find_user_partitions(self, user_hashes: np.ndarray) -> set[int]:
         """Return the positions of the partitions that may have a record of one of `user_hashes`, or may gain one."""
@@ -240,7 +244,7 @@ class ShardReader:
         )
         table = table.combine_chunks()
         keys = get_record_keys(table)
-        order = keys.order_distinct_rows()
+        order = keys.order_distinct_rows(has_sorted_runs=True)
         if not record_range.is_whole_partition:
             order = order[keys.create_range_mask(record_range.start, record_range.end)[order]]
         distinct_count = len(order)

@@ -236,7 +236,9 @@ class ShardUpdate:
         delta_row_count = new_records.num_rows + sum(delta.reader.row_count for delta in deltas)
         # Each job writes the whole delta again. At this size, those writes have cost as much as one of the base.
         has_cost_of_base = delta_row_count**2 > 2 * base.reader.row_count * new_records.num_rows
-        return bool(has_cost_of_base or delta_row_count > _MAX_DELTA_SHARE * base.reader.row_count)
+        # No erasure waits for that saving: the shard's next job makes it.
+        is_awaited = self._context.job.kind == "train" and self.has_new_tombstones
+        return bool((has_cost_of_base and not is_awaited) or delta_row_count > _MAX_DELTA_SHARE * base.reader.row_count)
 
     def _get_training_records(self, merged: MergedRecords) -> _TrainingRecords:
         keys, records = get_record_keys(merged.table), get_training_records(merged.table, self._ensemble)

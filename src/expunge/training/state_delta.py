@@ -27,7 +27,6 @@ from expunge.training.objects import Data
 DELTA_MAGIC = b"EXPDELTA"
 _HEADER_WORDS = 2
 _SECTION_HEADER_WORDS = 3
-_ALL_ROWS = 2**64 - 1
 # A delta of a state with all rows marked has about a third of its size. This bounds how many of them one load reads.
 _MAX_COMPARED_DELTA_COUNT = 8
 _WORD_TYPES = (types.uint8, types.uint32, types.uint64)
@@ -235,6 +234,7 @@ class DeltaEncoder:
         self, state: State, sparse_names: tuple[str, ...] = (), changed_rows: np.ndarray | None = None
     ) -> None:
         self.changed_rows = changed_rows
+        self._all_rows = b"" if changed_rows is None else b"\xff" * changed_rows.nbytes
         self.state_bytes = sum(array.nbytes for array in state.values())
         self._layout = _describe_layout(state)
         self._base_words = {name: get_words(array).copy() for name, array in state.items() if name not in sparse_names}
@@ -253,7 +253,7 @@ class DeltaEncoder:
 
     def encode_smaller_delta(self, state: State) -> Data | None:
         """Like `encode_delta`. If the model has marked every row, this may instead advance and return None."""
-        if self.changed_rows is None or self._fixed_sections is None or self.changed_rows.min() != _ALL_ROWS:
+        if self.changed_rows is None or self._fixed_sections is None or self.changed_rows.tobytes() != self._all_rows:
             return self.encode_delta(state)
         if self._remaining_comparison_count:
             self._remaining_comparison_count -= 1

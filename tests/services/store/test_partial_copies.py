@@ -14,8 +14,9 @@ from expunge.errors import AttemptClosedError
 from expunge.formats import ByteRange, LedgerHead, get_shard_group
 from expunge.protocol import IngestAttempt
 from expunge.services.gateway import batch_placement
+from expunge.storage.objects.interface import compute_digest
 from expunge.storage.objects.local_objects import LocalObjects
-from expunge.storage.objects.partial_copies import get_partial_copy_key
+from expunge.storage.objects.partial_copies import encode_partial_copy, get_partial_copy_key, read_partial_copy
 from expunge.storage.objects.protocol import ObjectRange
 from tests.support.store_cluster import run_store_cluster
 from tests.support.waiting import WAIT_SECONDS, wait_until_async
@@ -58,6 +59,18 @@ async def test_owners_read_locally_until_the_batch_is_swept(placed):
     assert cluster.list_holders(COPY_KEY) == set()
     with pytest.raises(AttemptClosedError):
         await placed.objects.put_on_node("node-1", COPY_KEY, b"late")
+
+
+@pytest.mark.parametrize("range_count", [1, 127, 128, 1000])
+def test_every_range_is_read_whatever_the_size_of_the_header(tmp_path, range_count: int) -> None:
+    data = memoryview(bytes(range(251)) * 20)
+    ranges = [ByteRange(5 * index, 1 + index % 5, b"") for index in range(range_count)]
+    (tmp_path / COPY_KEY).parent.mkdir()
+    (tmp_path / COPY_KEY).write_bytes(encode_partial_copy(data, ranges))
+    for item in ranges:
+        expected = data[item.offset :][: item.size]
+        object_range = ObjectRange(BATCH_KEY, item.offset, item.size, compute_digest(expected))
+        assert read_partial_copy(str(tmp_path), object_range) == expected
 
 
 async def test_damaged_copy_gives_the_right_bytes_or_none(placed):

@@ -74,7 +74,8 @@ def list_remaining_ranges(bounds: np.ndarray, rows: np.ndarray) -> tuple[np.ndar
 def remove_hash_rows(hashes: np.ndarray, rows: np.ndarray) -> np.ndarray:
     """Return the bytes (uint8[n, 16]) of `hashes` (uint64[m, 2]) without the ascending `rows`."""
     data = hashes.ravel().view(np.uint8)
-    return np.reshape(_remove_fixed_rows(data, 16, rows) if len(rows) else data, (-1, 16))
+    remaining_data: np.ndarray = _remove_fixed_rows(data, 16, rows) if len(rows) else data
+    return remaining_data.reshape(-1, 16)
 
 
 def _remove_array_rows(array: pa.Array, rows: np.ndarray) -> pa.Array:

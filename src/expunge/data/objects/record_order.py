@@ -36,9 +36,9 @@ class RecordKeys(NamedTuple):
         index_steps = np.diff(self.slice_indexes)
         return bool(((index_steps > 0) | (index_steps == 0) & (self.hashes[1:, 0] > self.hashes[:-1, 0])).all())
 
-    def order_distinct_rows(self) -> np.ndarray:
+    def order_distinct_rows(self, *, has_sorted_runs: bool = False) -> np.ndarray:
         """Return the rows in training order, keeping the first of equal records."""
-        order = order_distinct_records(self.hashes)
+        order = order_distinct_records(self.hashes, has_sorted_runs=has_sorted_runs)
         if len(order) == 0 or (first_index := self.slice_indexes.min()) == (last_index := self.slice_indexes.max()):
             return order
         # NumPy sorts integers of up to 16 bits in linear time.

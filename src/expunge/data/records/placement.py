@@ -135,13 +135,14 @@ def _hash_stored_labels(table: pa.Table, ensemble: EnsembleConfig) -> np.ndarray
     return hashes
 
 
-def order_distinct_records(record_hashes: np.ndarray) -> np.ndarray:
+def order_distinct_records(record_hashes: np.ndarray, *, has_sorted_runs: bool = False) -> np.ndarray:
     """Return the row indexes that sort `record_hashes` by both words, keeping the first of equal hashes."""
-    order = np.argsort(record_hashes[:, 0])
-    first_words = record_hashes[order, 0]
+    # The stable sort merges sorted runs in linear time.
+    order = np.argsort(record_hashes[:, 0], kind="stable" if has_sorted_runs else None)
+    first_words = record_hashes[:, 0].take(order)
     if (first_words[1:] != first_words[:-1]).all():
         return order
-    # Only ties need the stable sort, which is several times slower.
+    # Only ties need both words, whose sort is several times slower.
     order = np.lexsort((record_hashes[:, 1], record_hashes[:, 0]))
     sorted_hashes = record_hashes[order]
     return order[np.r_[True, (sorted_hashes[1:] != sorted_hashes[:-1]).any(axis=1)]]

@@ -100,10 +100,12 @@ def read_object_range(path: str, offset: int = 0, size: int | None = None, flags
 
     `flags` are those of `os.preadv`.
     """
-    with open_descriptor(path) as descriptor:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
         data = read_bytes(descriptor, offset, os.fstat(descriptor).st_size if size is None else size, flags)
         prefix = data if offset == 0 and len(data) >= len(MAGIC) else read_bytes(descriptor, 0, len(MAGIC), flags)
-        if (overlay := _decode_overlays(descriptor, prefix, flags).get(os.path.basename(path))) is None:
+        overlays = _decode_overlays(descriptor, prefix, flags)
+        if not overlays or (overlay := overlays.get(os.path.basename(path))) is None:
             return data
         try:
             base_descriptor = os.open(get_base_path(path, overlay.predecessor_name), os.O_RDONLY)
@@ -111,6 +113,8 @@ def read_object_range(path: str, offset: int = 0, size: int | None = None, flags
             if os.path.samestat(os.stat(path), os.fstat(descriptor)):
                 raise
             return read_object_range(path, offset, size, flags)  # The base has replaced the overlay.
+    finally:
+        os.close(descriptor)
     try:
         data = read_bytes(base_descriptor, offset, overlay.size if size is None else size, flags)
     finally:

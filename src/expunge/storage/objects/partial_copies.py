@@ -21,6 +21,8 @@ from expunge.storage.objects.protocol import ObjectRange
 _WORD_BYTES = 8
 # The index, and one range for each shard.
 _MAX_RANGE_COUNT = 1 + 2**16
+# This covers the header of a copy with up to 127 ranges.
+_FIRST_READ_BYTES = 2048
 
 
 def get_partial_copy_key(batch_key: str) -> str:
@@ -50,11 +52,17 @@ def read_partial_copy(objects_directory: str, object_range: ObjectRange) -> byte
     if not object_range.key.startswith(f"{BATCH_GROUP}/"):
         return None
     try:
-        with open(get_object_path(objects_directory, get_partial_copy_key(object_range.key)), "rb") as file:
-            range_count = min(int.from_bytes(file.read(_WORD_BYTES), "little"), _MAX_RANGE_COUNT)
-            offsets, sizes = (array("Q", file.read(range_count * _WORD_BYTES)) for _ in range(2))
-            file.seek(sum(sizes[: offsets.index(object_range.offset)]), os.SEEK_CUR)
-            data = file.read(object_range.size)
+        descriptor = os.open(get_object_path(objects_directory, get_partial_copy_key(object_range.key)), os.O_RDONLY)
+        try:
+            header = os.pread(descriptor, _FIRST_READ_BYTES, 0)
+            range_count = min(int.from_bytes(header[:_WORD_BYTES], "little"), _MAX_RANGE_COUNT)
+            if (header_size := (1 + 2 * range_count) * _WORD_BYTES) > len(header):
+                header = os.pread(descriptor, header_size, 0)
+            words = array("Q", header[_WORD_BYTES:header_size])
+            earlier_sizes = words[range_count : range_count + words.index(object_range.offset, 0, range_count)]
+            data = os.pread(descriptor, object_range.size, header_size + sum(earlier_sizes))
+        finally:
+            os.close(descriptor)
     except (OSError, ValueError, OverflowError):
         # The file is absent, lacks the range, is still being written, or was torn by a power loss.
         return None
