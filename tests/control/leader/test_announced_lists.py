@@ -7,7 +7,7 @@ from expunge import protocol
 from expunge.control import events
 from expunge.control.leader import admission
 from expunge.data.tombstones.packing import MIN_PACKED_ID_COUNT
-from expunge.formats import TOMBSTONE_BYTES
+from expunge.formats import TOMBSTONE_BYTES, LedgerHead
 from tests.control.leader.test_poll_batches import PollDriver
 
 
@@ -87,3 +87,17 @@ def test_only_a_long_list_after_the_upgrade_is_packed(driver, cluster_version, i
     driver.send_event(driver.submit_list(1, id_count))
     (append,) = driver.take_commands(events.AppendEntry)
     assert append.entry.format_version == format_version
+
+
+def test_hedged_copies_of_a_list_do_not_hold_the_retrains(driver):
+    driver.send_event(driver.submit_list(1))
+    copy_lookup = driver.submit_list(1)
+    assert driver.machine.queued_id_count == MIN_PACKED_ID_COUNT
+    (append,) = driver.take_commands(events.AppendEntry)
+    driver.send_event(events.EntryAppended(LedgerHead(append.entry.sequence, b"digest")))
+    driver.run_iteration()
+    for lookup in (copy_lookup, driver.submit_list(1)):
+        assert driver.machine.queued_id_count == 0
+        driver.send_event(lookup)
+        assert driver.take_appended_ids() == []
+    assert driver.machine.queued_id_count == 0

@@ -103,6 +103,8 @@ class ErasureAdmission:
         # The groups in step 4, each with the commit that it waits for.
         self._admitted_groups: deque[tuple[int, _Group]] = deque()
         self._queued_tombstone_count = 0
+        # By erasure id, the parts of the machine's `queued_id_count`.
+        self._queued_id_counts: dict[str, int] = {}
         self._has_new_submission = False
         self._lookup_ids = itertools.count()
         self._open_lookups: dict[int, _Lookup] = {}
@@ -155,9 +157,16 @@ class ErasureAdmission:
         lookup.announcement_ids += request.announcement_ids
         wait_end_time = now + MAX_LIST_WAIT_SECONDS if request.announcement_ids else -math.inf
         queue.append(_Submission(caller, erasures, tombstone_count, lookup, routes, unix_time, wait_end_time))
-        self._machine.queued_id_count += tombstone_count
+        self._count_queued_ids(erasures)
         self._queued_tombstone_count += tombstone_count
         self._has_new_submission = self._are_erasures_individual()
+
+    def _count_queued_ids(self, erasures: Iterable[LedgerErasure]) -> None:
+        """A client's hedged copies of a list change no shard, so the retrains do not wait for them."""
+        for erasure in erasures:
+            if erasure.id not in self._queued_id_counts and erasure.id not in self._machine.erasures.unfinished:
+                id_count = self._queued_id_counts[erasure.id] = len(erasure.tombstones) // TOMBSTONE_BYTES
+                self._machine.queued_id_count += id_count
 
     def announce_fences(self) -> None:
         """In an iteration, tell the predictors which shards the individual erasures in steps 1 and 2 will drop."""
@@ -209,8 +218,13 @@ class ErasureAdmission:
             self._start_traces(group, new_erasures)
         group.statuses |= {key: erasure.record.status for key, erasure in group.tracked_erasures.items()}
         group.is_ready_for_iteration, group.is_committing = False, True
-        self._machine.queued_id_count -= sum(submission.tombstone_count for submission in group.submissions)
+        self._discount_queued_ids(group)
         return True
+
+    def _discount_queued_ids(self, group: _Group) -> None:
+        for submission in group.submissions:
+            for erasure in submission.erasures:
+                self._machine.queued_id_count -= self._queued_id_counts.pop(erasure.id, 0)
 
     def _start_traces(self, group: _Group, new_erasures: dict[str, Erasure]) -> None:
         machine = self._machine
@@ -320,7 +334,7 @@ class ErasureAdmission:
             group.is_ready_for_iteration = True
         else:
             # The status of a finished erasure is final, so even a deposed leader may report it.
-            self._machine.queued_id_count -= sum(submission.tombstone_count for submission in group.submissions)
+            self._discount_queued_ids(group)
             self._answer_group(group)
             self._finish_group()
 

@@ -81,6 +81,7 @@ class ErasureService:
             return None
         request = AnnounceErasure(secrets.randbits(63))
         self._start_background_call(self._context.leader.call(request, ANNOUNCE_TIMEOUT_SECONDS))
+        self._start_background_call(self._context.ledger.prepare_staging())
         return request.announcement_id
 
     async def erase_targets(

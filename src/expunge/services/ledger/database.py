@@ -64,7 +64,7 @@ _MAX_ROW_ID = 2**40
 _SCRUB_ROW_COUNT = 100
 _SCRUB_BYTES_PER_SECOND = 500_000
 _DEFAULT_CHECKPOINT_PAGE_COUNT = 1000
-# Nearly a million ids. The checkpoint blocks the node for a quarter of a second on a disk of 125 MiB/s.
+# Nearly two million packed ids. The checkpoint blocks the node for a quarter of a second on a disk of 125 MiB/s.
 _WAVE_CHECKPOINT_PAGE_COUNT = 8000
 _CHECKPOINT_DELAY_SECONDS = 10
 

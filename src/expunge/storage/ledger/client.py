@@ -356,6 +356,10 @@ class Ledger:
         if loop.time() - start_time >= MIN_RECOVERY_SECONDS:
             await self._call_members(repeat_write or write_node, "majority", self._track_background_write)
 
+    async def prepare_staging(self) -> None:
+        """Open the connections of `stage_user_list`, so that their TLS handshakes overlap the parsing of the list."""
+        await self._pool.call_nodes(self._view.get_quorum().members, "ledger", ListMissingKeys([]), _TIMEOUT_SECONDS)
+
     async def stage_user_list(self, request: StageUserList) -> None:
         """Send `request` to every node. A failure only makes the leader send the whole entry to that node."""
         await self._pool.call_nodes(self._view.get_quorum().members, "ledger", request, _TIMEOUT_SECONDS)
