@@ -17,6 +17,7 @@ A lookup and a commit add two round trips. That is about 0.15 s, if the gateways
 3. **Announcements.** A gateway tells the leader of a large body before it reads it. An announced list waits up to 0.3 s for the other announced ones. A lone list waits for nothing, and a single erasure overtakes the
    waiting ones. A gateway no longer puts a single erasure into a list's group.
 4. **The gateway's time for each id.** It parses a flat body once, hashes no absent record ids, sorts keys that hold their row indexes, and tests all ids at once for a sigma.
+5. **Hedged copies.** The SDK repeats a list after about 0.3 s. The copies counted as ids that wait for their admission, and so held the wave's retrains for one more commit. They no longer count. This was not timed.
 
 ## Measurements
 
@@ -33,6 +34,20 @@ A lookup and a commit add two round trips. That is about 0.15 s, if the gateways
 
 Alone on one core, a gateway's work for 50,000 numbers fell from 46 to 26 ms. A ledger node's write of the wave fell from 72 to 33 ms without the disk's limit, and the leader's encoding and compression from 50 to 9 ms.
 
+[`staged_append.py`](../experiments/staged_append.py) has three real ledger nodes with TLS on four shared cores, without limits. One process plays all gateways. Three runs each, in ms:
+
+| 500,000 ids | Staging | The append | The first job's tombstones, 0.1 s later |
+|---|---|---|---|
+| Format 1, sent by the leader | | 188; 200; 252 | 56; 71; 76 |
+| Staged over new connections | 181; 186; 329 | 50; 71; 134 | 1; 1; 2 |
+| Staged over connections that the announcement opened | 60; 78; 79 | 62; 67; 113 | 1; 1; 1 |
+
+At `large` a slot waited for tombstones for about 0.17 s in each shape of wave, whatever its length. I take that for the first job's wait for the index. A later selection costs a ledger node 0.05 ms and a trainer 0.25 ms, and
+runs beside the slot's earlier jobs, so the round trip of each job stays.
+
+**Costs.** A gateway sends 18 bytes of an id to the leader and to each member, where it sent 34 to the leader alone. A ledger node keeps up to 128 MiB of lists for 30 s. If a gateway reaches the leader but no majority of the
+ledger nodes, its entry is 0.25 s late. A refused or slow upload delays other lists by up to 0.3 s. Lists that name records are neither packed nor staged.
+
 **A wrong guess:** that one entry by itself would start the jobs sooner. With two, the leader queues the 4,096 shards after the first entry, while the other lists still arrive. With one it does so after the append. Commits take
 only 20 to 30 ms here, so the saved one does not make up for that. At `large` a further entry took 0.18 to 0.23 s.
 
@@ -43,4 +58,5 @@ only 20 to 30 ms here, so the saved one does not make up for that. At `large` a 
 | Jobs that start before the last append | Each list names nearly every shard, so such a job is repeated. With one append there is no earlier one. |
 | An entry that is written before its parent's commit | A recovery takes an entry as proof that its parent was committed. |
 | Lists that are durable by themselves, with entries that only name them | A single erasure would then never wait for a large write. Every reader of the ledger, the archive and the backups would need the lists, and unused ones would need a sweep. It saves the wave only the spread of the lists' arrivals, about 60 ms. |
+| Concurrent parts in `erase --file` | It sends its parts in turn, so each still has its own entry. A refused part would no longer stop the later ones. |
 | An iteration that admits the entry during its append, and commits afterwards | It would overlap about 0.1 s. No other commit could start meanwhile, so a slow ledger would stop the heartbeats. |
