@@ -52,8 +52,8 @@ A job that is moved away from a slow machine must read its checkpoints from that
 | Always recompute | 120 ms of CPU in place of 20, for every moved job | Not built |
 | **Wait as long as recomputing takes, and then recompute** | At most twice the better choice | Chosen |
 
-The timeout is twice the trainer's last measured retrain of that ensemble, and at least 0.25 s, so that a busy cluster does not multiply its own work. It covers all such reads of a job together,
-and applies only if the job's segments are local. A frozen store now costs a job 0.25 s and a retrain, where it cost 1.25 s and the same retrain (`tests/services/test_trainer.py`).
+The timeout is twice the trainer's last measured retrain of that ensemble, and at least 0.25 s, so that a busy cluster does not multiply its own work. After one timeout, the job's other reads from that node fail at once.
+A first version had one deadline for all reads, which also counted the job's own wait for a core between them. The rule applies only if the job's segments are local. A frozen store now costs a job 0.25 s and a retrain, where it cost 1.25 s and the same retrain (`tests/services/test_trainer.py`).
 A store that would have answered after 0.3 s costs about 0.2 s more than before. The distribution on `large` is not known, so neither is the net gain.
 
 ## The purge, against 0.8.0

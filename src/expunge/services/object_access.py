@@ -169,7 +169,7 @@ class LocalObjectAccess(BlockingObjectAccess):
     With `is_inline`, the calling thread reads. That takes less CPU time, and so less time when no core is idle.
 
     While this node has had every whole object of the job, the job can recompute a checkpoint without any other machine.
-    Its reads of other nodes' unreplicated checkpoints then fail `checkpoint_timeout_seconds` after the first of them.
+    A read of another node's unreplicated one then fails after `checkpoint_timeout_seconds`, and later ones at once.
     """
 
     def __init__(
@@ -184,7 +184,8 @@ class LocalObjectAccess(BlockingObjectAccess):
     ) -> None:
         super().__init__(object_store, loop, io_class)
         self._checkpoint_timeout_seconds = checkpoint_timeout_seconds
-        self._first_checkpoint_time = math.inf
+        # The nodes for whose checkpoints the job no longer waits.
+        self._late_node_names: set[str] = set()
         self._local_objects = local_objects
         self._executor = executor
         self._is_inline = is_inline
@@ -221,14 +222,12 @@ class LocalObjectAccess(BlockingObjectAccess):
         return create_completed_future(cast(list[Data], copies))
 
     async def _get_remote_checkpoints(self, ranges: list[tuple[ObjectReference, ByteRange]]) -> list[Data]:
-        timeout_seconds, now = self._checkpoint_timeout_seconds, self._loop.time()
-        if timeout_seconds == math.inf:
-            return await self._get_ranges(ranges)
-        self._first_checkpoint_time = min(self._first_checkpoint_time, now)
-        if now < (deadline := self._first_checkpoint_time + timeout_seconds):
+        timeout_seconds, node_names = self._checkpoint_timeout_seconds, {reference.node for reference, _ in ranges}
+        if self._late_node_names.isdisjoint(node_names):
             with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout_at(deadline):
+                async with asyncio.timeout(None if timeout_seconds == math.inf else timeout_seconds):
                     return await self._get_ranges(ranges)
+        self._late_node_names |= node_names
         raise ObjectUnavailableError(f"{ranges[0][0].node} has not sent the checkpoints within {timeout_seconds=:.2f}")
 
     def open_pack(self, key: str, is_droppable: bool = False) -> PackWriter:

@@ -177,9 +177,12 @@ async def test_job_stops_waiting_for_checkpoints_that_it_can_recompute_locally(t
         access = open_access(1, 0.01)
         assert await asyncio.to_thread(lambda: access.start_get(segment).result()) == b"records"
         await cluster.freeze_node(0)
+        reads, get_ranges = [], access._get_ranges
+        access._get_ranges = lambda ranges: reads.append(ranges) or get_ranges(ranges)
         for _ in range(2):
             with pytest.raises(ObjectUnavailableError, match="within timeout" if has_segments else "no reachable"):
                 await asyncio.wrap_future(access.start_get_ranges([block]))
+        assert len(reads) == (1 if has_segments else 2)
 
 
 async def test_dropped_pack_leaves_the_trainer_without_a_garbage_collection(tmp_path) -> None:
