@@ -385,6 +385,7 @@ def run_fleet(cluster: TemporaryCluster, arguments: argparse.Namespace) -> dict[
         arguments.slots_per_node,
         arguments.predictors_per_node,
         arguments.job_seconds,
+        arguments.slow_nodes,
     )
     stand_in_cpus = arguments.cpus[1 + arguments.quorum_cpus :] or arguments.cpus[-1:]
     shared = SharedState(size, min(len(stand_in_cpus), size.nodes))
@@ -424,6 +425,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--erasure-rate", type=float, default=100, help="single erasures a second")
     parser.add_argument("--status-rate", type=float, default=0, help="status requests a second, under the load")
     parser.add_argument("--job-seconds", type=float, default=0.3, help="the mean duration of a retrain")
+    parser.add_argument("--slow-nodes", type=int, default=0, help="the nodes whose jobs take twice as long")
     parser.add_argument("--waves", type=int, nargs="*", default=[500_000, 5_000_000], help="the accounts of each wave")
     parser.add_argument("--leader-fault", choices=LEADER_FAULTS, help="what happens a second into each wave")
     parser.add_argument("--waits-for-purge", action="store_true", help="end only when every erasure is purged")

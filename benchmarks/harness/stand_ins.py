@@ -69,6 +69,7 @@ MODEL_BYTES = 262_144
 INGEST_JOB_SECONDS = 0.03
 REWRITE_SECONDS = 0.1
 WAVE_REWRITE_SECONDS = 2
+SLOW_NODE_FACTOR = 2
 LOAD_SECONDS = 0.06
 SWEEP_SECONDS = 0.01
 BATCHES_PER_SECOND = 50
@@ -119,6 +120,8 @@ class FleetSize:
     slots_per_node: int
     predictors_per_node: int
     job_seconds: float
+    # The jobs of the last this many nodes take SLOW_NODE_FACTOR times as long.
+    slow_nodes: int = 0
 
 
 class SharedState:
@@ -477,8 +480,9 @@ class StandInNode:
             indexes = shared.find_erasures(shard_index, trained_count, shared.controls["erasure_count"])
             is_due = shared.erasures["scheduled_time"][indexes] <= time.monotonic()
             seconds = shared.size.job_seconds if is_due.any() else INGEST_JOB_SECONDS
-            self._counts[Count.ERASURE_JOBS if is_due.any() else Count.INGEST_JOBS] += 1
+            seconds *= SLOW_NODE_FACTOR if self._index >= shared.size.nodes - shared.size.slow_nodes else 1
             async with core_lock:  # A trainer's pipelined jobs share its core.
+                self._counts[Count.ERASURE_JOBS if is_due.any() else Count.INGEST_JOBS] += 1
                 await asyncio.sleep(0.9 * seconds * random.uniform(0.85, 1.15))
             if job.should_announce_end and not job.is_pipelined:
                 self.start_task(self._try_call(leader, protocol.AnnounceJobEnd(job.attempt_id)))
