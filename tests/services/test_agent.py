@@ -12,21 +12,24 @@ from expunge import protocol
 from expunge.cluster.ports import reserve_ports
 from expunge.config import NodeConfig, ProcessSettings
 from expunge.control.leader.poll_batches import BatchReplies, PollPredictors, PollTrainers
+from expunge.control.leader.polls import answer_poll
 from expunge.control.leader.report_batches import ReportJobs
 from expunge.control.quorum.grantor import LeaseReply, RenewLease
 from expunge.control.quorum.lease import Lease
 from expunge.errors import AttemptClosedError, ForeignNodeError, StateChangedError
 from expunge.formats import VersionHeader
+from expunge.identity.claims import Incarnation
 from expunge.services.agent import client as agent_client
 from expunge.services.agent import polls as agent_polls
 from expunge.services.agent.client import AgentGrantorClient, AgentLeaderClient, AgentLink
 from expunge.services.agent.server import MAX_BATCH_TRAINER_COUNT, Agent
+from expunge.services.controller.reply_encoder import ReplyEncoder
 from expunge.services.grantor.client import GrantorClient, RenewLeases
 from expunge.services.identity import create_identity
 from expunge.services.predictor.rounds import RoundRunner
 from expunge.storage.quorum_view import open_quorum_view
 from expunge.transport.rpc import RpcPool, RpcServer
-from tests.support.control import create_version_poll
+from tests.support.control import ControlDriver, create_version_poll
 from tests.support.fake_serving import SECRETS, create_config
 from tests.support.waiting import wait_until_async
 
@@ -121,6 +124,47 @@ async def test_reply_reaches_its_own_poll_and_the_others_are_sent_again(node):
     assert repeated_batch.hold_seconds < batch.hold_seconds
     reply.set_result(create_replies(0))
     assert await polls[batch.polls[0].trainer_id] == ASSIGNMENT
+
+
+async def relay_jobs(node, driver, encoder):
+    """Check that a trainer gets its jobs unchanged. Return the numbers of the batches that the leader sent."""
+    poll = start_job_poll(node, "trainer-0")
+    batch, reply = await node.wait_for_batch(1)
+    result = answer_poll(driver.machine, batch, True, driver.now)
+    reply.set_result(replies := encoder.prepare_reply(result))
+    assert any(job.snapshot.batches for job in result.replies[0].new_jobs)
+    assert await poll == result.replies[0]
+    assert not any(job.snapshot.batches for job in replies.replies[0].new_jobs)
+    return sorted(item.number for item in replies.batch_delta.batches)
+
+
+async def test_leader_sends_each_batch_of_the_jobs_once_in_a_term(node):
+    driver = ControlDriver(trainer_count=1)
+    encoder = ReplyEncoder(driver.machine, Incarnation)
+    for shard_indexes in ([0, 1], [1, 2], [2]):
+        driver.ingest_batch(shard_indexes)
+    assert await relay_jobs(node, driver, encoder) == [2, 3, 4]
+    driver.finish_jobs()
+    assert await relay_jobs(node, driver, encoder) == []
+    driver.ingest_batch([2])
+    driver.finish_jobs()
+    assert await relay_jobs(node, driver, encoder) == [5]
+    # After a rollback, other batches have the same numbers, in a term with the same number.
+    driver = ControlDriver(trainer_count=1)
+    driver.run_iteration(protocol.OpenIngest())
+    for _ in range(3):
+        driver.ingest_batch([7])
+    driver.finish_jobs()
+    driver.advance_time(10)
+    assert await relay_jobs(node, driver, ReplyEncoder(driver.machine, Incarnation)) == [3, 4]
+
+
+def test_agent_of_an_earlier_release_gets_whole_jobs():
+    driver = ControlDriver(trainer_count=1)
+    driver.ingest_batch([0])
+    batch = msgspec.convert(["agent", 0, [["trainer-0", "node-0", []]]], PollTrainers)
+    replies = ReplyEncoder(driver.machine, Incarnation).prepare_reply(answer_poll(driver.machine, batch, True, 0))
+    assert ([len(job.snapshot.batches) for job in replies.replies[0].new_jobs], replies.batch_delta) == ([1], None)
 
 
 async def test_node_with_many_slots_has_several_batches(node):

@@ -8,6 +8,7 @@ from typing import Any, NamedTuple
 
 import msgspec
 
+from expunge.control.leader.job_batches import BatchCursor, BatchDelta
 from expunge.formats import Message
 from expunge.protocol import PollJobs, PollVersion, Request
 
@@ -16,16 +17,19 @@ class BatchResult(NamedTuple):
     """For each poll its reply, or None if the agent must send it again. Equal replies are mostly one object."""
 
     replies: list[Any]
+    # That of a PollTrainers.
+    batch_cursor: BatchCursor | None = None
 
 
 class BatchReplies(Message, frozen=True):
-    """The encoding of a BatchResult. The agent passes each reply on without decoding it."""
+    """The encoding of a BatchResult. Without `batch_delta`, the agent passes each reply on without decoding it."""
 
     replies: list[msgspec.Raw]
     # For each poll, an index into `replies`.
     reply_indexes: list[int | None]
     # The agent limits itself to its share of the leader's message rate.
     node_count: int
+    batch_delta: BatchDelta | None = None
 
 
 class PollBatch(Request[BatchReplies], frozen=True):
@@ -38,6 +42,8 @@ class PollBatch(Request[BatchReplies], frozen=True):
 
 class PollTrainers(PollBatch, frozen=True):
     polls: list[PollJobs]
+    # With None, as before 0.9.0, each job lists its batches in full.
+    batch_cursor: BatchCursor | None = None
 
 
 class PollPredictors(PollBatch, frozen=True):

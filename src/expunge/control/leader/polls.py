@@ -139,7 +139,9 @@ def add_heartbeats(machine: ControlMachine, request: protocol.Request[Any], resu
     if not isinstance(request, PollTrainers):
         return result
     pairs = zip(request.polls, result.replies, strict=True)
-    return BatchResult([reply or _answer_trainer(machine, poll, True, now) for poll, reply in pairs])
+    return release_batch(
+        machine, request, now, [reply or _answer_trainer(machine, poll, True, now) for poll, reply in pairs]
+    )
 
 
 def release_batch(
@@ -148,7 +150,7 @@ def release_batch(
     """Return the reply to a batch that is no longer held. Without `replies`, another has superseded it."""
     for poll in batch.polls if isinstance(batch, PollPredictors) else ():
         machine.predictors.record_reply(poll, now)
-    return BatchResult(replies or [])
+    return BatchResult(replies or [], batch.batch_cursor if isinstance(batch, PollTrainers) else None)
 
 
 def _answer_predictors(

@@ -7,11 +7,13 @@ from collections.abc import Callable
 from typing import Any, NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
+from expunge.control.leader.job_batches import MAX_CACHED_BATCH_COUNT, BatchCache, BatchCursor
 from expunge.control.leader.poll_batches import BatchReplies, PollPredictors, PollTrainers
 from expunge.control.leader.term import POLL_SECONDS
 from expunge.errors import ExpungeError, StateChangedError, UnavailableError
-from expunge.protocol import PollVersion
+from expunge.protocol import JobAssignment, PollVersion
 from expunge.services.leader_client import LeaderClient
 from expunge.services.pacing import MIN_DELAY_SECONDS, Pacer
 
@@ -28,6 +30,7 @@ MAX_DEFERRAL_SECONDS = 0.15
 MAX_INTERVAL_SECONDS = 0.05
 # The batches of one acknowledgment.
 BURST_COUNT = 6
+_ASSIGNMENT_DECODER = msgspec.msgpack.Decoder(JobAssignment)
 
 
 class _HeldPoll(NamedTuple):
@@ -72,6 +75,7 @@ class PollBatcher:
         self._expected_count = 0
         self._gather_timer: asyncio.TimerHandle | None = None
         self._gather_end_time = math.inf
+        self._batch_cache = BatchCache(BatchCursor(), {})
         self.node_count = 0
 
     def count_polls(self) -> int:
@@ -138,6 +142,8 @@ class PollBatcher:
         self._is_batch_scheduled = False
         self._batch_number = number = self._batch_number + 1
         futures: list[asyncio.Future[msgspec.Raw]] = []
+        if len((cache := self._batch_cache).batches) > MAX_CACHED_BATCH_COUNT:
+            cache = BatchCache(BatchCursor(), {})
 
         def create_batch() -> PollTrainers | PollPredictors:
             now = self._loop.time()
@@ -149,10 +155,14 @@ class PollBatcher:
             futures[:] = self._polls
             self._expected_count = len(futures)
             hold_seconds = max(self._polls[futures[0]].arrival_time + POLL_SECONDS - now, 0)
-            return self._batch_type(self._agent_id, hold_seconds, [poll.request for poll in self._polls.values()])
+            polls = [poll.request for poll in self._polls.values()]
+            if self._batch_type is PollTrainers:
+                return PollTrainers(self._agent_id, hold_seconds, polls, cache.cursor)
+            return PollPredictors(self._agent_id, hold_seconds, polls)
 
         try:
-            self._deliver_replies(futures, await self._leader.call_with_factory(create_batch, POLL_TIMEOUT_SECONDS))
+            result = await self._leader.call_with_factory(create_batch, POLL_TIMEOUT_SECONDS)
+            self._deliver_replies(futures, self._restore_jobs(result, cache))
         except _SupersededError:
             return
         except ExpungeError as error:
@@ -162,6 +172,14 @@ class PollBatcher:
         if number == self._batch_number and self._polls:
             # The processes that have a reply poll again meanwhile.
             self._gather_polls(max(self._get_gather_seconds(), MIN_DELAY_SECONDS))
+
+    def _restore_jobs(self, result: BatchReplies, cache: BatchCache) -> BatchReplies:
+        """`cache` is the one whose cursor the batch stated."""
+        if (delta := result.batch_delta) is None:
+            return result
+        self._batch_cache = cache = cache.apply_delta(delta)
+        assignments = (cache.restore_batches(_ASSIGNMENT_DECODER.decode(reply), delta) for reply in result.replies)
+        return replace(result, replies=[msgspec.Raw(msgspec.msgpack.encode(item)) for item in assignments])
 
     def _deliver_replies(self, futures: list[asyncio.Future[msgspec.Raw]], result: BatchReplies) -> None:
         self.node_count = result.node_count

@@ -98,7 +98,7 @@ class Leadership:
             machine.versions.start_version(reservation.first_version, set())
         machine.erasures.adopt_archived_times(guard.archived_statuses)
         self.leader = Leader(machine, create_identity(settings).key_fingerprint)
-        self._encoder = ReplyEncoder(lambda: quorum_driver.incarnation, lambda: len(machine.membership.members))
+        self._encoder = ReplyEncoder(machine, lambda: quorum_driver.incarnation)
         self._monitor = ActivityMonitor(machine)
         self._commit_durations: deque[float] = deque([0.0], maxlen=201)
         # By node name, when each standby last said that it hears from this leader.

@@ -1,5 +1,6 @@
 """Encodes a reply once, however many processes get it. The leader returns the same object to all of them."""
 
+import secrets
 from collections.abc import Callable, Hashable
 from typing import Any, TypeVar
 
@@ -7,7 +8,9 @@ import msgspec
 from msgspec.structs import replace
 
 from expunge import protocol
+from expunge.control.leader.job_batches import omit_batches
 from expunge.control.leader.poll_batches import BatchReplies, BatchResult
+from expunge.control.machine import ControlMachine
 from expunge.identity.claims import Incarnation
 
 Result = TypeVar("Result")
@@ -16,9 +19,10 @@ MAX_CACHED_REPLY_COUNT = 64
 
 
 class ReplyEncoder:
-    def __init__(self, get_incarnation: Callable[[], Incarnation], count_nodes: Callable[[], int]) -> None:
+    def __init__(self, machine: ControlMachine, get_incarnation: Callable[[], Incarnation]) -> None:
+        self._machine = machine
         self._get_incarnation = get_incarnation
-        self._count_nodes = count_nodes
+        self._term_id = secrets.token_bytes(8)
         self._encoder = msgspec.msgpack.Encoder()
         # By the `id` of each reply, oldest first. An entry keeps its replies alive, so that no other object gets that.
         self._cache: dict[Hashable, tuple[object, msgspec.Raw]] = {}
@@ -50,4 +54,7 @@ class ReplyEncoder:
         replies = {id(reply): reply for reply in result.replies if reply is not None}
         indexes = {key: index for index, key in enumerate(replies)}
         reply_indexes = [indexes.get(id(reply)) for reply in result.replies]
-        return BatchReplies(list(map(self.prepare_reply, replies.values())), reply_indexes, self._count_nodes())
+        machine, values, delta = self._machine, list(map(self.prepare_reply, replies.values())), None
+        if result.batch_cursor is not None:
+            values, delta = omit_batches(values, result.batch_cursor, self._term_id, machine.ingest.batches)
+        return BatchReplies(values, reply_indexes, len(machine.membership.members), delta)
