@@ -35,6 +35,8 @@ FLAGS = {
     "slices": (0.0, "with --compute, the share of the slices that a wave's job trains; 0: by its duration"),
     "spread": (0.0, "with --compute, the standard deviation of the logarithm of a node's speed"),
     "slow_nodes": (0, "with --compute, this many nodes take 1.7 to 2.4 times as long"),
+    "noise": (0.0, "with --compute, the standard deviation of the logarithm of a job's speed"),
+    "contention": (0.0, "with --compute, the share of a job's duration that is due to the node's other jobs"),
     "hop": (0.0, "with --compute, the mean delay of a message between a trainer and the leader"),
     "rewrite": (0.6, "duration of a rewrite"),
     "records": (5000.0, "rate of records"),
@@ -94,6 +96,9 @@ class Cluster:
         self._started_attempts, self._sent_times = set(), {}
         # By trainer id, the jobs that have read their inputs. The first computes.
         self._core_queues = defaultdict(deque)
+        # The attempts whose cancellation has not reached their trainer, and by node name the jobs that compute.
+        self._uncancelled_attempts, self._computing_counts = set(), defaultdict(int)
+        self.computed_job_count = 0
         self._slowdowns = {node.name: self._random.lognormvariate(0, options.spread) for node in self._nodes}
         self._slowdowns |= {node.name: self._random.uniform(1.7, 2.4) for node in self._nodes[: options.slow_nodes]}
         # By shard index, when the wave's first job has finished.
@@ -178,7 +183,10 @@ class Cluster:
         trainers, erasures = self.machine.trainers, self.machine.erasures
         attempt_ids = set(trainers.list_open_attempt_ids())
         for attempt_id in sorted(attempt_ids - self._started_attempts):
+            self._uncancelled_attempts.add(attempt_id)
             self._start_job(*trainers.get_attempt(attempt_id))
+        for attempt_id in sorted(self._started_attempts - attempt_ids):
+            self.call_later(self._draw_hop_seconds(), self._uncancelled_attempts.remove, attempt_id)
         self._started_attempts = attempt_ids
         for status in erasures.read_feed(self._feed_cursor):
             kind = "wave" if status.id_count > 1 else "single"
@@ -205,18 +213,26 @@ class Cluster:
         if len(queue) == 1:
             self._compute_job(queue, 0)
 
-    def _compute_job(self, queue, done_share):
+    def _compute_job(self, queue, done_share, job_slowdown=1):
         """A job computes in four steps, before each of which it notices its cancellation."""
         options, (shard, attempt) = self.options, queue[0]
-        if done_share < 1 and attempt.job.attempt_id in self._started_attempts:
-            slowdown = self._slowdowns[self.machine.trainers.trainers[attempt.trainer_id].node_name]
+        node_name = self.machine.trainers.trainers[attempt.trainer_id].node_name
+        if not done_share:
+            job_slowdown = self._random.lognormvariate(0, options.noise)
+            self._computing_counts[node_name] += 1
+        if done_share < 1 and attempt.job.attempt_id in self._uncancelled_attempts:
+            idle_share = max(0, 1 - self._computing_counts[node_name] * options.nodes / options.slots)
+            slowdown = self._slowdowns[node_name] * job_slowdown * (1 - options.contention * idle_share)
             seconds = options.compute / 4 * slowdown * self._random.uniform(0.6, 1.4)
-            self.call_later(seconds, self._compute_job, queue, done_share + 1 / 4)
+            self.computed_job_count += 1 / 4
+            self.call_later(seconds, self._compute_job, queue, done_share + 1 / 4, job_slowdown)
             return
+        self._computing_counts[node_name] -= 1
         if done_share == 1 and not attempt.job.is_pipelined:
             announcement = protocol.AnnounceJobEnd(attempt.job.attempt_id)
             self.call_later(self._draw_hop_seconds(), self.send_request, announcement)
-        self.call_later(2 / 3 * options.latency + self._draw_hop_seconds(), self._finish_job, shard, attempt.job)
+        if done_share == 1:
+            self.call_later(2 / 3 * options.latency + self._draw_hop_seconds(), self._finish_job, shard, attempt.job)
         queue.popleft()
         if queue:
             self._compute_job(queue, 0)

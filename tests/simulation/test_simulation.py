@@ -11,6 +11,8 @@ from pathlib import Path
 import pytest
 
 from expunge.control import shards
+from expunge.control.scheduling.job_intervals import JobIntervals
+from expunge.control.scheduling.pipelines import JobPipelines
 from tests.simulation.checker import ViolationError
 from tests.simulation.cluster import FIRST_GRANTOR_SEED, LONG_LEASE_SEEDS
 from tests.simulation.ensembles import FIRST_ENSEMBLE_SEED
@@ -23,6 +25,7 @@ SEEDS_PER_TEST = 200
 ENSEMBLE_SEED_COUNT = 30
 GRANTOR_SEED_COUNT = 100
 RESUMPTION_SEED_COUNT = 100
+MOVE_SEED_COUNT = 60
 MAX_DETECTION_SEEDS = 2000
 EXPECTED_PATHS = {
     "acknowledged",
@@ -78,6 +81,18 @@ def test_promises_hold_while_interrupted_retrains_resume(monkeypatch):
     for seed in range(RESUMPTION_SEED_COUNT):
         counters += run_seed(seed).checker.counters
     assert counters.keys() >= {"resumed retrain", "adopted job"}
+
+
+def test_promises_hold_while_queued_jobs_move(monkeypatch):
+    """Simulated waves are too small for that, so every train job is pipelined, and one trainer counts as very slow."""
+    move_job, moved_jobs = shards.ShardTransitions.move_job, []
+    monkeypatch.setattr(shards.ShardTransitions, "move_job", lambda *items: moved_jobs.append(0) or move_job(*items))
+    monkeypatch.setattr(JobPipelines, "should_pipeline_job", lambda _, shard, job, count: job.kind == "train")
+    monkeypatch.setattr(JobPipelines, "_has_room", lambda *_: True)
+    monkeypatch.setattr(JobIntervals, "get_node_seconds", lambda _, name: 100 if name == "trainer-0" else 0.01)
+    counters = sum((run_seed(seed).checker.counters for seed in range(MOVE_SEED_COUNT)), Counter())
+    assert counters.keys() >= {"adopted job", "purged"}
+    assert len(moved_jobs) >= MOVE_SEED_COUNT
 
 
 def test_promises_hold_with_a_long_lease():

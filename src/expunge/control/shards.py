@@ -223,10 +223,17 @@ class ShardTransitions:
             shard.record.needs_migration, shard.unclean_time = True, now
             self._save_shard(shard)
 
-    def open_speculative_attempt(self, shard: Shard, job: Job, trainer: Trainer, now: float) -> None:
+    def open_speculative_attempt(self, shard: Shard, job: Job, trainer: Trainer, now: float) -> Attempt:
         self._trainers.assign_job(shard, job, trainer, is_speculative=True)
         shard.speculative_attempt = Attempt(job, trainer.id, now)
         self._trainers.attempts.add_attempt(shard, shard.speculative_attempt)
+        return shard.speculative_attempt
+
+    def move_job(self, shard: Shard, job: Job, trainer: Trainer, now: float) -> Attempt:
+        """Replace the shard's only attempt with one of `job`, which has the same records and tombstones."""
+        attempt = self.open_speculative_attempt(shard, job, trainer, now)
+        self._keep_only_attempt(shard, attempt)
+        return attempt
 
     def adopt_attempt(self, shard: Shard, job: Job, trainer_id: str, now: float) -> None:
         self._trainers.adopt_job(shard, job, self._trainers.trainers[trainer_id])

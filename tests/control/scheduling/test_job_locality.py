@@ -74,12 +74,13 @@ def test_shards_of_a_dead_node_run_on_their_other_owners():
 
 
 def test_job_waits_for_an_owner_only_for_a_bounded_time():
-    driver = ControlDriver(shard_count=64, trainer_count=8, node_count=8, **LARGE_SHARDS)
-    driver.erase(*range(64))
+    driver = ControlDriver(shard_count=128, trainer_count=8, node_count=8, **LARGE_SHARDS)
+    driver.erase(*range(128))
     trainer = driver.machine.trainers.trainers["trainer-0"]
     while job := trainer.slots.get(SlotKind.TRAINING):
         assert is_local(driver, trainer, job)
         driver.run_iteration(driver.create_result(job))
+    assert driver.machine.dispatcher.conditions.waiting_retrain_count
     driver.advance_time(MAX_YIELD_SECONDS)
     assert not is_local(driver, trainer, trainer.slots[SlotKind.TRAINING])
 

@@ -51,9 +51,10 @@ def test_announced_audit_has_no_slot_for_an_erasure_to_take():
 
 
 @pytest.mark.parametrize(
-    ("record_count", "training_seconds", "expected_count"), [(300, 0.001, 8), (300, 1, 1), (10**5, 0.2, 3)]
+    ("record_count", "training_seconds", "expected_count"),
+    [(300, 0.001, 8), (300, 1, 1), (10**5, 0.2, 2), (10**5, 0.05, 4)],
 )
-def test_wave_gives_a_trainer_all_tiny_jobs_at_once_and_a_third_of_the_short_ones(
+def test_wave_gives_a_trainer_all_tiny_jobs_at_once_and_enough_short_ones_to_hide_the_latency(
     record_count, training_seconds, expected_count
 ):
     driver = ControlDriver(trainer_count=1, record_count=record_count, training_seconds=training_seconds)
@@ -62,10 +63,11 @@ def test_wave_gives_a_trainer_all_tiny_jobs_at_once_and_a_third_of_the_short_one
 
 
 def test_trainer_holds_fewer_jobs_as_the_queue_shortens():
-    driver = ControlDriver(shard_count=32, trainer_count=2, record_count=10**5, training_seconds=0.2)
+    driver = ControlDriver(shard_count=32, trainer_count=2, record_count=10**5, training_seconds=0.025)
     erasure_id, job_counts = driver.erase(*range(32)), []
     while jobs := [job for job in driver.list_jobs() if job.kind == "train"]:
         job_counts.append(len(list_assigned_ids(driver)))
+        driver.now += 0.025
         driver.run_iteration(*map(driver.create_result, jobs))
     assert job_counts == sorted(job_counts, reverse=True)
     assert (job_counts[0], job_counts[-1], len(job_counts)) == (6, 1, 16), "no trainer is idle before the last round"
@@ -88,18 +90,6 @@ def test_pipelines_of_a_large_wave_fill_over_several_iterations(monkeypatch):
     driver.advance_time(0)
     assert min(job_counts[0]) == 1, "every trainer starts in the first iteration"
     assert list(map(sum, job_counts)) == [6, 18, 32, 32]
-
-
-@pytest.mark.parametrize(("start_limit", "expected_count"), [(8, 5), (9, 2)])
-def test_trainers_of_a_large_cluster_hold_four_more_jobs_than_their_share_of_the_queue(
-    monkeypatch, start_limit, expected_count
-):
-    monkeypatch.setattr(dispatcher, "MAX_EXAMINED_SHARDS", start_limit)
-    driver = ControlDriver(shard_count=22, trainer_count=4, record_count=10**5, training_seconds=0.2)
-    driver.erase(*range(22))
-    driver.advance_time(0)
-    job_counts = [len(trainer.list_jobs()) for trainer in driver.machine.trainers.trainers.values()]
-    assert min(job_counts) == expected_count
 
 
 def test_job_for_live_records_needs_only_its_assignment_and_its_report():

@@ -103,8 +103,9 @@ class TrainerPool:
         self.open_shards: dict[int, Shard] = {}
         self.speculative_shards: dict[int, Shard] = {}
         self.attempts = AttemptIndex()
-        # Ordered sets: the shards whose attempt has closed, and the attempts that have left their slot or ended.
+        # Ordered sets: the shards whose attempt was closed or adopted, and the attempts that left their slot or ended.
         self._closed_shards: dict[Shard, None] = {}
+        self._adopted_shards: dict[Shard, None] = {}
         self._released_attempts: dict[Attempt, None] = {}
         # By id, the node of each trainer whose jobs have changed since the leader last answered the polls.
         self.changed_trainers: dict[str, str] = {}
@@ -281,6 +282,21 @@ class TrainerPool:
     def iterate_free_trainers(self, kind: JobKind) -> Iterator[Trainer]:
         return (trainer for by_id in self._get_free_trainers(kind).values() for trainer in by_id.values())
 
+    def list_available_trainers(self, node_name: str, now: float) -> list[Trainer]:
+        """Return those without a penalty whose training slot is free, or has a pipelined job that can leave it."""
+        if node_name in self.slow_node_names or now < self._node_penalty_end_times.get(node_name, now):
+            return []
+        return [
+            trainer
+            for trainer in self._node_trainers.get(node_name, {}).values()
+            if not trainer.is_suspended
+            and now >= trainer.penalty_end_time
+            and (
+                (job := trainer.slots.get(SlotKind.TRAINING)) is None
+                or (job.is_pipelined and len(trainer.ending_jobs) < MAX_ENDING_JOBS)
+            )
+        ]
+
     def get_node_loads(self, kind: JobKind) -> Mapping[str, int]:
         """Return, for each node with a free slot, the running jobs with which a job of `kind` would share its speed.
 
@@ -336,6 +352,12 @@ class TrainerPool:
         owner_names = set(self.list_segment_nodes(shard)) - self.slow_node_names
         return self._are_segments_on_nodes and not self._node_trainers.keys().isdisjoint(owner_names)
 
+    def list_eligible_nodes(self, shard: Shard) -> Iterable[str]:
+        """Return the nodes that can read the shard's segments cheaply, the owners first."""
+        if is_bound_by_reads(shard) and self.can_read_locally(shard):
+            return self.list_segment_nodes(shard)
+        return chain(self.list_segment_nodes(shard), self._node_trainers)
+
     def select_trainer(self, shard: Shard, job: Job, now: float) -> Trainer:
         """Return a free trainer, preferably one without a penalty on the shard's home node, or else on an owner.
 
@@ -388,6 +410,7 @@ class TrainerPool:
         if earlier_job := trainer.slots.get(SlotKind.TRAINING):
             trainer.ending_jobs[earlier_job.attempt_id] = earlier_job
         self.assign_job(shard, job, trainer)
+        self._adopted_shards[shard] = None
 
     def get_attempt(self, attempt_id: int) -> tuple[Shard, Attempt]:
         if (shard := self.open_shards.get(attempt_id)) and shard.attempt:
@@ -411,6 +434,12 @@ class TrainerPool:
         if trainer.slots.get(SlotKind.TRAINING) is job and len(trainer.ending_jobs) < MAX_ENDING_JOBS:
             self.release_slot(attempt)
             trainer.ending_jobs[job.attempt_id] = job
+
+    def reoccupy_slot(self, trainer: Trainer) -> None:
+        """Return the trainer's newest job to its training slot if that is free, so that it gets no other."""
+        if trainer.ending_jobs and SlotKind.TRAINING not in trainer.slots:
+            trainer.slots[SlotKind.TRAINING] = trainer.ending_jobs.popitem()[1]
+            self._update_free_slot(trainer, SlotKind.TRAINING)
 
     def release_slot(self, attempt: Attempt) -> None:
         """Take the job from its trainer. The attempt stays open, as it does while its model awaits publication."""
@@ -449,6 +478,10 @@ class TrainerPool:
         shards, self._closed_shards = self._closed_shards, {}
         return shards
 
+    def take_adopted_shards(self) -> dict[Shard, None]:
+        shards, self._adopted_shards = self._adopted_shards, {}
+        return shards
+
     def take_released_attempts(self) -> dict[Attempt, None]:
         attempts, self._released_attempts = self._released_attempts, {}
         return attempts
@@ -456,9 +489,9 @@ class TrainerPool:
     # Durations
 
     def record_job_duration(self, shard: Shard, attempt: Attempt, now: float) -> None:
-        """Record the time from the assignment of a train job to its report."""
+        """Record the time from the assignment of a train job to its report. Only an unqueued job's is typical."""
         seconds = max(0, now - attempt.start_time - attempt.queue_seconds)
-        if shard.untrained and shard.is_promoted and not attempt.is_adopted:
+        if shard.untrained and shard.is_promoted and not attempt.is_adopted and not attempt.queue_seconds:
             self._job_durations.append(seconds)
             self._median_job_seconds = None
         self.record_outcome(shard, attempt, now, is_overdue(seconds, self.estimate_job_seconds(shard)))

@@ -141,6 +141,7 @@ class Dispatcher:
             conditions.is_purge_waiting = self._count_waiting_shards(job_classes.WAVE_REWRITE) > 0
         conditions.waiting_retrain_count = self._count_waiting_shards(job_classes.RETRAIN)
         if is_reconciliation_due:
+            self._move_queued_jobs()
             self._start_speculative_attempts()
 
     def drop_shards(self, shards: list[Shard], ignores_floor: bool) -> None:
@@ -179,6 +180,7 @@ class Dispatcher:
             conditions.clock_offset_seconds = unix_time - now
             self._transitions.changed_shards.update(dict.fromkeys(self._shards))
         conditions.bulk_end_time, conditions.batch_count = self._ingest.bulk_end_time, len(self._ingest.batches)
+        self._pipelines.advance_time(now)
         for queue in self._queues.values():
             queue.advance_time()
 
@@ -187,7 +189,6 @@ class Dispatcher:
         was_wave_running, was_steady = conditions.is_wave_running, conditions.are_erasures_steady
         self._load.update_conditions(admitted_erasures, shards)
         if was_wave_running != conditions.is_wave_running:
-            self._pipelines.reset_estimate()
             self._trainers.set_wave_running(conditions.is_wave_running, conditions.now)
         if was_wave_running > conditions.is_wave_running or was_steady != conditions.are_erasures_steady:
             self._transitions.changed_shards.update(self._deferred_shards)
@@ -383,6 +384,18 @@ class Dispatcher:
         self._pipelines.record_start(shard, attempt, waiting_count)
         return attempt
 
+    def _move_queued_jobs(self) -> None:
+        self._release_jobs()
+        for shard, attempt, trainer in self._pipelines.iterate_moves(self.conditions.waiting_retrain_count):
+            job = replace(self._create_repeated_job(shard, attempt), is_pipelined=True)
+            self._pipelines.record_start(shard, self._transitions.move_job(shard, job, trainer, self.conditions.now), 0)
+            self._pipelines.record_release(attempt, 0)
+
+    def _create_repeated_job(self, shard: Shard, attempt: Attempt) -> Job:
+        # `attempt` may have committed checkpoints, and its original manifest is then garbage.
+        snapshot = replace(attempt.job.snapshot, manifest=shard.record.manifest)
+        return replace(self._create_job(shard, "train"), snapshot=snapshot)
+
     def _start_speculative_attempts(self) -> None:
         """Use the slots that no other job needs to repeat late erasure jobs, and a slow node's, on another node."""
         now = self.conditions.now
@@ -394,7 +407,5 @@ class Dispatcher:
                 continue
             is_due = scheduler.is_speculation_due(shard, attempt, self._trainers.estimate_job_seconds(shard), now)
             if is_due and (trainer := self._trainers.select_speculative_trainer(shard, attempt, now)):
-                # The first attempt may have committed checkpoints, and its original manifest is then garbage.
-                snapshot = replace(attempt.job.snapshot, manifest=shard.record.manifest)
-                job = replace(self._create_job(shard, "train"), snapshot=snapshot)
+                job = self._create_repeated_job(shard, attempt)
                 self._transitions.open_speculative_attempt(shard, job, trainer, now)

@@ -1,17 +1,39 @@
 """Gives a trainer several of a wave's short retrains at once. It computes one at a time.
 
-Otherwise its core would be idle during each job's reads and durable writes, and until the leader's next commit. A job
-cannot leave its trainer, so each holds fewer as the queue shortens, and the last ones go to whichever is free
-(journal/decisions/wave-pipeline.md).
+Otherwise its core would be idle during each job's reads and durable writes, and until the leader's next commit. A
+trainer holds no more jobs than it should finish by the end of the wave, at the speed of its node. If it falls behind,
+its queued jobs move to the trainers that would finish them sooner (journal/decisions/balanced-pipelines.md).
 
 No job of an iteration is sent before its end. So the pipelines fill over several, and the first jobs run meanwhile.
 """
 
+import heapq
+import math
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+
 from expunge.catalog import is_plug_in
 from expunge.control import scheduler
-from expunge.control.nodes.trainers import SlotKind, TrainerPool
+from expunge.control.nodes.trainers import SlotKind, Trainer, TrainerPool
+from expunge.control.scheduling.job_intervals import JobIntervals
 from expunge.control.state.entities import Attempt, Shard
-from expunge.protocol import MAX_ENDING_JOBS, Job
+from expunge.protocol import Job
+
+# A trainer's queued jobs last this multiple of the latency, which outlasts the longer commits too.
+DEPTH_LATENCY_FACTOR = 2.5
+# A job moves only if it would wait for this multiple of the latency. It may otherwise start before its cancellation.
+MOVE_LATENCY_FACTOR = 1.5
+# The tolerance of the estimated ends of a trainer's jobs and of the wave, as a share of the mean interval.
+TOLERANCE_SHARE = 0.5
+
+
+@dataclass(slots=True)
+class _Pipeline:
+    trainer: Trainer
+    # The trainer's last result, or the assignment of its first job.
+    progress_time: float
+    # Oldest first. All attempts but the first have an infinite `queue_seconds`, so they are never late.
+    shards: dict[Attempt, Shard] = field(default_factory=dict)
 
 
 class JobPipelines:
@@ -20,19 +42,29 @@ class JobPipelines:
         self._trainers = trainers
         self._min_start_limit = self._start_limit = min_start_limit
         self._start_count = 0
+        self._now = -math.inf
         # An ordered set of the trainers that have room for another job, and get it in a later iteration.
         self._deferred_trainer_ids: dict[str, None] = {}
-        # The share of its shard's slices that the last pipelined job has trained. It is low for new accounts.
-        self._slice_share = 1.0
+        # By trainer id. No pipeline is empty.
+        self._pipelines: dict[str, _Pipeline] = {}
+        self._job_count = 0
+        self._intervals = JobIntervals(0, 0)
+
+    def advance_time(self, now: float) -> None:
+        self._now = now
+        for shard in self._trainers.take_adopted_shards():
+            if (attempt := shard.attempt) and attempt.is_adopted and attempt.result is None:
+                self.record_start(shard, attempt, 0)
 
     def start_iteration(self, waiting_count: int) -> None:
+        """`waiting_count` retrains wait for a slot, here and in the methods below."""
         self._start_limit, self._start_count = max(self._min_start_limit, 2 * self._start_count), 0
         trainer_ids, self._deferred_trainer_ids = self._deferred_trainer_ids, {}
-        for trainer_id in trainer_ids if waiting_count else ():
-            self._release_slot(trainer_id, waiting_count)
+        for pipeline in filter(None, map(self._pipelines.get, trainer_ids)):
+            self._release_slot(pipeline, waiting_count)
 
     def should_pipeline_job(self, shard: Shard, job: Job, waiting_count: int) -> bool:
-        """`waiting_count` other retrains wait for a slot. The job of an individual erasure waits behind none."""
+        """The job of an individual erasure waits behind none."""
         if job.kind != "train" or not shard.is_in_wave:
             return False
         return scheduler.is_shorter_than_dispatch(shard) or (
@@ -44,49 +76,137 @@ class JobPipelines:
         )
 
     def record_start(self, shard: Shard, attempt: Attempt, waiting_count: int) -> None:
-        if attempt.job.is_pipelined:
-            self._start_count += 1
-            earlier_count = len(self._trainers.trainers[attempt.trainer_id].ending_jobs)
-            attempt.queue_seconds = earlier_count * self._slice_share * shard.full_training_seconds
-            self._release_slot(attempt.trainer_id, waiting_count)
+        if not attempt.job.is_pipelined:
+            return
+        if not self._job_count:
+            self._intervals = JobIntervals(shard.full_training_seconds, len(self._trainers.trainers))
+        if pipeline := self._pipelines.get(attempt.trainer_id):
+            attempt.queue_seconds = math.inf
+        else:
+            trainer = self._trainers.trainers[attempt.trainer_id]
+            pipeline = self._pipelines[trainer.id] = _Pipeline(trainer, self._now)
+        pipeline.shards[attempt] = shard
+        self._job_count += 1
+        self._start_count += 1
+        self._release_slot(pipeline, waiting_count)
 
     def record_release(self, attempt: Attempt, waiting_count: int) -> None:
         """`attempt` has left its slot or has ended, so its trainer may have room for another job."""
-        if attempt.job.is_pipelined and attempt.result is not None and attempt.result.slice_count:
-            self._slice_share = attempt.result.trained_slice_count / attempt.result.slice_count
-        if waiting_count:
-            self._release_slot(attempt.trainer_id, waiting_count)
-
-    def reset_estimate(self) -> None:
-        self._slice_share = 1
-
-    def _release_slot(self, trainer_id: str, waiting_count: int) -> None:
-        trainer = self._trainers.trainers.get(trainer_id)
-        if trainer is None or (job := trainer.slots.get(SlotKind.TRAINING)) is None or not job.is_pipelined:
+        if (pipeline := self._pipelines.get(attempt.trainer_id)) is None:
             return
-        (shard, attempt), job_count = self._trainers.get_attempt(job.attempt_id), 1 + len(trainer.ending_jobs)
-        if not self._has_room(shard, job_count, waiting_count):
+        if attempt in pipeline.shards and not any(job is attempt.job for job in pipeline.trainer.list_jobs()):
+            del pipeline.shards[attempt]
+            self._job_count -= 1
+            if attempt.result is not None:
+                self._record_result(pipeline, attempt)
+            if not pipeline.shards:
+                del self._pipelines[attempt.trainer_id]
+                return
+            first_attempt = next(iter(pipeline.shards))
+            first_attempt.queue_seconds = max(0, pipeline.progress_time - first_attempt.start_time)
+        self._release_slot(pipeline, waiting_count)
+
+    def _record_result(self, pipeline: _Pipeline, attempt: Attempt) -> None:
+        if attempt.queue_seconds:
+            self._intervals.record_interval(pipeline.trainer.node_name, self._now - pipeline.progress_time)
+        elif not attempt.is_adopted:
+            self._intervals.record_duration(self._now - attempt.start_time)
+        pipeline.progress_time = self._now
+
+    # Depth
+
+    def _release_slot(self, pipeline: _Pipeline, waiting_count: int) -> None:
+        if not waiting_count:
+            return
+        attempt, shard = next(reversed(pipeline.shards.items()))
+        if pipeline.trainer.slots.get(SlotKind.TRAINING) is not attempt.job:
+            return
+        if not self._has_room(pipeline, waiting_count) and not scheduler.is_shorter_than_dispatch(shard):
             return
         if self._start_count + self._trainers.count_free_slots("train") < self._start_limit:
             self._trainers.release_slot_early(attempt)
         else:
-            self._deferred_trainer_ids[trainer_id] = None
+            self._deferred_trainer_ids[attempt.trainer_id] = None
 
-    def _has_room(self, shard: Shard, job_count: int, waiting_count: int) -> bool:
-        """Return whether a trainer with `job_count` jobs like that of `shard` should get another."""
-        trainer_count = len(self._trainers.trainers)
-        round_count = waiting_count / trainer_count
-        # With this many trainers, the leader's iterations and the commit of a group of models outlast several jobs. A
-        # slow node's last jobs are left to speculative attempts.
-        if 2 * trainer_count >= self._min_start_limit and job_count <= round_count + MAX_ENDING_JOBS // 2:
-            return True
-        # Even at half of the others' speed, it should finish its jobs before they have emptied the queue. That counts
-        # for less if the jobs together compute for less time than it takes to replace one.
-        is_brief = job_count * self._slice_share * shard.full_training_seconds < scheduler.DISPATCH_SECONDS / 2
-        if not is_brief and job_count < MAX_ENDING_JOBS // 2:
-            # In a busy cluster, the commits and the reads and writes between two jobs take longer than several jobs.
-            compute_seconds = self._slice_share * shard.full_training_seconds
-            idle_seconds = self._trainers.compute_median_job_seconds() - compute_seconds
-            is_brief = idle_seconds > max(scheduler.DISPATCH_SECONDS, job_count * compute_seconds)
-        min_round_count = job_count / 2 if is_brief else 2 * job_count
-        return scheduler.is_shorter_than_dispatch(shard) or round_count >= min_round_count
+    def _has_room(self, pipeline: _Pipeline, waiting_count: int) -> bool:
+        intervals, job_count = self._intervals, len(pipeline.shards)
+        job_seconds = intervals.get_node_seconds(pipeline.trainer.node_name)
+        if (job_count - 1) * job_seconds >= DEPTH_LATENCY_FACTOR * intervals.get_latency_seconds():
+            return False
+        end_seconds = self._estimate_wave_seconds(waiting_count) + intervals.get_mean_seconds()
+        return (job_count + 1) * job_seconds < end_seconds
+
+    def _estimate_wave_seconds(self, waiting_count: int) -> float:
+        """Return the time until the last result, if the trainers end together."""
+        return (waiting_count + self._job_count) / len(self._trainers.trainers) * self._intervals.get_mean_seconds()
+
+    # Moves
+
+    def iterate_moves(self, waiting_count: int) -> Iterator[tuple[Shard, Attempt, Trainer]]:
+        """Yield queued jobs that would end after the wave, each with a free trainer that would finish it sooner.
+
+        The caller moves each job, and calls `record_start` and `record_release`, before it takes the next.
+        """
+        if self._job_count == len(self._pipelines):
+            return
+        tolerance_seconds = TOLERANCE_SHARE * self._intervals.get_mean_seconds()
+        wave_seconds = self._estimate_wave_seconds(waiting_count) + tolerance_seconds
+        sources = [
+            (-busy_seconds, trainer_id)
+            for trainer_id, pipeline in self._pipelines.items()
+            if len(pipeline.shards) > 1 and (busy_seconds := self._estimate_busy_seconds(pipeline)) > wave_seconds
+        ]
+        heapq.heapify(sources)
+        # By node name, the result of `_select_target`.
+        targets: dict[str, tuple[float, Trainer | None]] = {}
+        while sources:
+            pipeline = self._pipelines[heapq.heappop(sources)[1]]
+            end_seconds, move = self._estimate_busy_seconds(pipeline) - tolerance_seconds, None
+            for attempt, shard in self._list_movable_jobs(pipeline):
+                for name in (pipeline.trainer.node_name, *self._trainers.list_eligible_nodes(shard)):
+                    seconds, target = targets.get(name) or targets.setdefault(name, self._select_target(name))
+                    if seconds < end_seconds and target and target.resources.can_train(attempt.job.ensemble):
+                        end_seconds, move = seconds, (shard, attempt, target)
+            if move is None:
+                continue
+            target = move[-1]
+            if job := target.slots.get(SlotKind.TRAINING):
+                self._trainers.release_slot_early(self._trainers.get_attempt(job.attempt_id)[1])
+            yield move
+            self._trainers.reoccupy_slot(pipeline.trainer)
+            targets.pop(target.node_name)
+            targets.pop(pipeline.trainer.node_name, None)
+            if (busy_seconds := self._estimate_busy_seconds(pipeline)) > wave_seconds:
+                heapq.heappush(sources, (-busy_seconds, pipeline.trainer.id))
+
+    def _estimate_busy_seconds(self, pipeline: _Pipeline) -> float:
+        """Return the time until the last result of `pipeline`. A late first job is expected to take as long again."""
+        first_seconds = job_seconds = self._intervals.get_node_seconds(pipeline.trainer.node_name)
+        if not next(iter(pipeline.shards)).queue_seconds:
+            first_seconds += self._intervals.get_latency_seconds()
+        remaining_seconds = max(abs(pipeline.progress_time + first_seconds - self._now), job_seconds / 4)
+        return remaining_seconds + (len(pipeline.shards) - 1) * job_seconds
+
+    def _list_movable_jobs(self, pipeline: _Pipeline) -> list[tuple[Attempt, Shard]]:
+        """Return them newest first. The retry of a failed job stays on the node that was selected for it."""
+        job_seconds = self._intervals.get_node_seconds(pipeline.trainer.node_name)
+        min_wait_seconds = MOVE_LATENCY_FACTOR * self._intervals.get_latency_seconds()
+        busy_seconds, newest_items = self._estimate_busy_seconds(pipeline), list(pipeline.shards.items())[:0:-1]
+        return [
+            (attempt, shard)
+            for job_count, (attempt, shard) in enumerate(newest_items, 1)
+            if busy_seconds - job_count * job_seconds > min_wait_seconds
+            and shard.is_promoted
+            and shard.speculative_attempt is None
+            and not shard.get_backoff("train").node_failure_counts
+        ]
+
+    def _select_target(self, node_name: str) -> tuple[float, Trainer | None]:
+        """Return the time until the node would finish another job, and the trainer that would."""
+        min_seconds, target = math.inf, None
+        for trainer in self._trainers.list_available_trainers(node_name, self._now):
+            pipeline = self._pipelines.get(trainer.id)
+            if (busy_seconds := self._estimate_busy_seconds(pipeline) if pipeline else 0) < min_seconds:
+                min_seconds, target = busy_seconds, trainer
+        start_seconds = max(min_seconds, MOVE_LATENCY_FACTOR * self._intervals.get_latency_seconds())
+        return start_seconds + self._intervals.get_node_seconds(node_name), target

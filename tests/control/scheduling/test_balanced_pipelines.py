@@ -1,0 +1,104 @@
+"""In a wave of short jobs, all trainers end at about the same time, and few jobs are computed twice."""
+
+import pytest
+
+from expunge import protocol
+from expunge.control.nodes.trainers import UNRESPONSIVE_SECONDS
+from expunge.errors import AttemptClosedError
+from tests.support.control import ControlDriver
+
+SHARD_COUNT, TRAINER_COUNT = 384, 32
+STEP_SECONDS = 0.05
+# A job takes this many steps, which is far more than the training that the shards have recorded.
+JOB_STEP_COUNT = 4
+
+
+def create_driver():
+    return ControlDriver(SHARD_COUNT, TRAINER_COUNT, 0.02, node_count=8, record_count=10**5)
+
+
+def list_train_jobs(driver, trainer_id):
+    return [job for job in driver.machine.trainers.trainers[trainer_id].list_jobs() if job.kind == "train"]
+
+
+def run_wave(driver, slowdowns):
+    """Compute each trainer's first job. Return the steps of the wave, and the attempts that were computed at all.
+
+    `slowdowns` has the factor of each slow trainer's id or node name.
+    """
+    step_count, computed_steps = 0, {}
+    while driver.machine.erasures.untrained_shards:
+        step_count += 1
+        finished_jobs = {}
+        for trainer_id, node_name in driver.node_names.items():
+            for job in list_train_jobs(driver, trainer_id)[:1]:
+                count = computed_steps[job.attempt_id] = computed_steps.get(job.attempt_id, 0) + 1
+                if count >= JOB_STEP_COUNT * slowdowns.get(trainer_id, slowdowns.get(node_name, 1)):
+                    finished_jobs[job.snapshot.shard_index] = job
+        driver.now += STEP_SECONDS
+        driver.run_iteration(*map(driver.create_result, finished_jobs.values()))
+    return step_count, len(computed_steps)
+
+
+@pytest.mark.parametrize(
+    ("slowdowns", "capacity"),
+    [({}, 32), ({"node-1": 2, "node-2": 2}, 28), ({"trainer-0": 2, "trainer-9": 2, "trainer-18": 2}, 30.5)],
+)
+def test_wave_ends_within_about_one_job_of_a_perfect_balance(slowdowns, capacity):
+    driver = create_driver()
+    driver.erase(*range(SHARD_COUNT))
+    step_count, attempt_count = run_wave(driver, slowdowns)
+    assert step_count <= (SHARD_COUNT / capacity + 1.5) * JOB_STEP_COUNT
+    assert attempt_count <= 1.02 * SHARD_COUNT
+    assert not driver.machine.trainers.slow_node_names
+
+
+def stall_first_trainer(driver):
+    """Finish only the jobs of the other trainers, until one of the first's has moved. Return its original jobs."""
+    jobs = list_train_jobs(driver, "trainer-0")
+    for _ in range(round(UNRESPONSIVE_SECONDS / STEP_SECONDS)):
+        others = [job for job in driver.list_jobs() if job.kind == "train" and job not in jobs]
+        driver.now += STEP_SECONDS
+        driver.run_iteration(*map(driver.create_result, others))
+        if len(list_train_jobs(driver, "trainer-0")) < len(jobs):
+            break
+    return jobs
+
+
+def test_moved_job_keeps_its_snapshot_and_its_first_attempt_is_closed_for_good():
+    driver = create_driver()
+    driver.erase(*range(SHARD_COUNT))
+    jobs = stall_first_trainer(driver)
+    kept_jobs = list_train_jobs(driver, "trainer-0")
+    assert kept_jobs[0] == jobs[0], "a job that may have started does not move"
+    job = next(job for job in jobs if job not in kept_jobs)
+    shard, trainers = driver.machine.shards[job.snapshot.shard_index], driver.machine.trainers
+    assert (shard.attempt.job.snapshot, shard.speculative_attempt) == (job.snapshot, None)
+    assert driver.node_names[shard.attempt.trainer_id] in ("node-0", *trainers.list_segment_nodes(shard))
+    assert job.attempt_id not in trainers.list_open_attempt_ids()
+    with pytest.raises(AttemptClosedError):
+        driver.run_iteration(driver.create_result(job))
+    moved_job = shard.attempt.job
+    driver.trainer_ids = []
+    driver.replace_leader()
+    for trainer_id, offered_job in (("trainer-0", job), ("trainer-1", moved_job)):
+        driver.run_iteration(protocol.PollJobs(trainer_id, "node-0", [], (protocol.OfferedJob(offered_job),)))
+        open_ids = driver.machine.trainers.list_open_attempt_ids()
+        assert (offered_job.attempt_id in open_ids) == (offered_job is moved_job)
+
+
+def test_adopted_jobs_are_balanced_too():
+    driver = create_driver()
+    driver.erase(*range(SHARD_COUNT))
+    polls = [
+        protocol.PollJobs(key, name, [], tuple(map(protocol.OfferedJob, list_train_jobs(driver, key))))
+        for key, name in driver.node_names.items()
+    ]
+    trainer_ids, driver.trainer_ids = driver.trainer_ids, []
+    driver.replace_leader()
+    driver.run_iteration(*polls)
+    driver.trainer_ids = trainer_ids
+    assert all(shard.attempt.is_adopted for shard in driver.machine.trainers.open_shards.values())
+    step_count, attempt_count = run_wave(driver, {"node-1": 2, "node-2": 2})
+    assert step_count <= (SHARD_COUNT / 28 + 1.5) * JOB_STEP_COUNT
+    assert attempt_count <= 1.02 * SHARD_COUNT
