@@ -4,6 +4,8 @@ import pytest
 
 from expunge import protocol
 from expunge.control.nodes.trainers import UNRESPONSIVE_SECONDS
+from expunge.control.scheduling import dispatcher
+from expunge.control.scheduling.job_classes import RETRAIN
 from expunge.errors import AttemptClosedError
 from tests.support.control import ControlDriver
 
@@ -102,3 +104,20 @@ def test_adopted_jobs_are_balanced_too():
     step_count, attempt_count = run_wave(driver, {"node-1": 2, "node-2": 2})
     assert step_count <= (SHARD_COUNT / 28 + 1.5) * JOB_STEP_COUNT
     assert attempt_count <= 1.02 * SHARD_COUNT
+
+
+def test_first_jobs_of_a_large_wave_do_not_wait_until_all_its_shards_are_queued(monkeypatch):
+    driver = create_driver()
+    monkeypatch.setattr(dispatcher, "MAX_EXAMINED_SHARDS", TRAINER_COUNT)
+    driver.advance_time(STEP_SECONDS)
+    commit_iteration, counts = driver._commit_iteration, []
+
+    def count_shards(**arguments):
+        commit_iteration(**arguments)
+        scheduling, started_count = driver.machine.dispatcher, len(driver.machine.trainers.open_shards)
+        assert started_count + scheduling.conditions.waiting_retrain_count == SHARD_COUNT
+        counts.append((started_count >= TRAINER_COUNT, started_count + len(scheduling.get_backlog(RETRAIN))))
+
+    driver._commit_iteration = count_shards
+    driver.erase(*range(SHARD_COUNT))
+    assert counts == [(True, 2 * TRAINER_COUNT), (True, SHARD_COUNT)]

@@ -78,6 +78,8 @@ class Dispatcher:
         self._load = ErasureLoad(self.conditions, erasures, trainers)
         # The shards whose ready times assumed a wave or steady erasures.
         self._deferred_shards: dict[Shard, None] = {}
+        # The shards that wait for a retrain, and join its queue in the next iteration.
+        self._unqueued_shards: dict[Shard, None] = {}
         self.apply_catalog()
 
     def _create_queue(self, slot_kind: SlotKind) -> FairQueue:
@@ -122,7 +124,7 @@ class Dispatcher:
         is_reconciliation_due = now >= self._reconcile_time + RECONCILE_INTERVAL_SECONDS
         if is_reconciliation_due:
             self._reconcile_conditions()
-        for shard in erased_shards | closed_shards:
+        for shard in self._defer_wave_shards(erased_shards) | closed_shards:
             self._reconcile_fence(shard)
             self._queue_shard(shard)
         self._fence_erasures(admitted_erasures, is_reconciliation_due)
@@ -230,7 +232,8 @@ class Dispatcher:
 
     def _count_waiting_shards(self, job_class: JobClass) -> int:
         flow = self._get_flow(job_class)
-        return len(flow.waiting) + flow.held_count
+        unqueued_count = len(self._unqueued_shards) if job_class is job_classes.RETRAIN else 0
+        return len(flow.waiting) + flow.held_count + unqueued_count
 
     def _estimate_remaining_seconds(self) -> float:
         """Return the expected time until every pending erasure is retrained, taking one of their shards as typical."""
@@ -260,6 +263,23 @@ class Dispatcher:
             )
             and shard in self._shards
         }
+
+    def _defer_wave_shards(self, erased_shards: dict[Shard, None]) -> dict[Shard, None]:
+        """Return the shards to queue now. The other voters of a large wave follow in the next iteration.
+
+        The first jobs are sent only after this one, and twice their number gives nearly each a shard at its home.
+        """
+        shards = {shard: None for shard in self._unqueued_shards if shard in self._shards}
+        max_count = 2 * max(MAX_EXAMINED_SHARDS, len(self._trainers.trainers))
+        wave_shards, individual_shards = self.conditions.wave_shards, self._erasures.individual_shards
+        voters = (
+            shard
+            for shard in (erased_shards if len(erased_shards) > max_count else ())
+            if shard.record.model and not shard.attempt and shard in wave_shards and shard not in individual_shards
+        )
+        self._unqueued_shards = dict.fromkeys(itertools.islice(voters, max_count, None))
+        self._examined_shards |= self._unqueued_shards
+        return shards | dict.fromkeys(itertools.filterfalse(self._unqueued_shards.__contains__, erased_shards))
 
     def _fence_erasures(self, admitted_erasures: list[Erasure], is_reconciliation_due: bool) -> None:
         conditions, fences = self.conditions, self._fences
@@ -322,6 +342,7 @@ class Dispatcher:
         """Put `shard` in the queue of each class for which it is ready, and set a timer for each later one."""
         conditions, attempt = self.conditions, shard.attempt
         self._transitions.changed_shards.pop(shard, None)
+        self._unqueued_shards.pop(shard, None)
         self._examined_shards[shard] = None
         if attempt is None and scheduler.can_resume_retrain(shard):
             self._interrupted_shards.add(shard)
