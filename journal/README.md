@@ -244,6 +244,8 @@ before the split into subpackages.
 - [The queues in front of one acknowledgment](decisions/acknowledgment-queues.md)
 - [One version and one sum at a wave's end](decisions/wave-end.md)
 - [A job's fixed costs](decisions/job-fixed-costs.md)
+- [Pipelines that end together](decisions/balanced-pipelines.md)
+- [A batch's reference once for each node](decisions/job-messages.md)
 
 ## Open bugs
 

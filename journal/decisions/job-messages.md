@@ -20,4 +20,12 @@ The cursor has a random id of the term, since a rollback repeats the numbers of 
 
 ## Gain
 
-RESULTS
+The jobs of [the model](../experiments/leader_model.py) at the shape of `large`, with 50 batches a second, were encoded both ways for each node and iteration. A job had 44 batches on the ordinary day, and 24 in the wave.
+
+| Before; after | Sent, MB | The leader's encoding, ms | All 48 agents, ms |
+|---|---|---|---|
+| 5 s with 2,896 jobs | 13.5; **2.8** | 93; 103 | 13; 275 |
+| A wave with 5,586 jobs | 15.4; **4.0** | 65; 100 | 14; 248 |
+
+**Wrong guess:** that it would save the leader 5% of its CPU time. msgspec encodes a reference faster than Python takes its number, so the encoding costs a little more. The gain is the bytes: 11 MB are 0.25 s of a link of 45 MB/s, with their TLS.
+That was not measured on separate machines. The first cache was copied for each reply, which cost the agents 590 ms in the wave, and slowed the fleet, whose stand-ins share two CPUs.
