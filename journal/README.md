@@ -246,6 +246,7 @@ before the split into subpackages.
 - [A job's fixed costs](decisions/job-fixed-costs.md)
 - [Pipelines that end together](decisions/balanced-pipelines.md)
 - [A batch's reference once for each node](decisions/job-messages.md)
+- [The last sum of a wave](decisions/last-sum.md)
 
 ## Open bugs
 

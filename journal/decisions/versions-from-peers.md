@@ -18,11 +18,14 @@ One round trip and one compressed sum: 16 to 33 ms at 45 MB/s, plus one encoding
 | Push each sum to the reducer instead? | No | That copies 1.5 MB for every version on every node, for a rare request, and adds a cache that purges must clear. |
 | Forward the prediction instead? | No | It would load the peer for as long as the lag lasts, and not end it. |
 | Who may send? | A node's predictor that holds a lease | A predictor that has outlived a restore could have other voters under the same number. A restore waits out the leases. |
-| How is a holder found? | Up to four random nodes, one after another | A directory needs the leader. A busy or lagging node refuses in one round trip, and holders multiply with each round. |
+| How is a holder found? | Its last source and then random nodes, one after another | A directory needs the leader. A busy or lagging node refuses in one round trip, and holders multiply with each round. |
 
 The copy is only loaded. The lease rules are unchanged, so nothing about them depends on where a version came from.
 
 The first request follows 0.15 s after the others have switched. That delay doubles up to 0.6 s while requests gain nothing, since on a slow link a copy only competes with the predictor's own load.
+
+**Wrong guess: that four nodes for each attempt suffice.** While a zone returned on one CPU, a healthy predictor still refused 6 of 1,102 requests, and lagged for 3.7 s. An attempt lasted until its last node had answered,
+and a starved one can take seconds, which is the probable cause. Now the next node is asked after 0.2 s, with three calls at most, and one from a worker.
 
 ## What it does not cover
 

@@ -34,14 +34,17 @@ from expunge.models.checksums import compute_voter_checksum
 from expunge.models.ensemble import create_ensemble
 from expunge.models.registry import load_model
 from expunge.models.weights import encode_weights
+from expunge.services.main import GC_ALLOCATION_THRESHOLD
 from expunge.services.reducer.server import Reducer
 from expunge.storage.objects.interface import compute_digest
 from expunge.transport.rpc import RpcPool
 from faults import namespaces
 
-SHARD_COUNT = 1024
+SHARD_COUNT = int(os.environ.get("SHARD_COUNT", 1024))
 DISTINCT_MODEL_COUNT = 23
-ENSEMBLE = EnsembleConfig(shard_count=SHARD_COUNT)
+ENSEMBLE = EnsembleConfig(
+    shard_count=SHARD_COUNT, **{} if "LOGISTIC" in os.environ else {"aggregation": "count_weighted"}
+)
 # Version 2 of `subword`, unless the environment has LOGISTIC.
 MODEL = ModelConfig() if "LOGISTIC" in os.environ else ModelConfig("subword", version=2)
 SPECIFICATION = Config(ENSEMBLE, MODEL).get_specification()
@@ -74,6 +77,7 @@ async def run_node(directory, index):
     load_ensemble = create_sum_loader(settings, pools[1])
     create_ensemble(SPECIFICATION).replace_voters({0: pickle.loads((directory / "weights").read_bytes())})
     gc.freeze()
+    gc.set_threshold(GC_ALLOCATION_THRESHOLD)
     await asyncio.sleep(1)
     print("ready", flush=True)
     while line := await asyncio.to_thread(sys.stdin.readline):
@@ -211,7 +215,7 @@ def main(options):
         samples = []
         for _ in range(options.count):
             if name == "group":
-                cluster.replace_models(generator.choice(SHARD_COUNT, 256, replace=False).tolist())
+                cluster.replace_models(generator.choice(SHARD_COUNT, options.group_size, replace=False).tolist())
             else:
                 del cluster.voters[generator.choice(sorted(cluster.voters))]
             samples.append(cluster.load_sum(indexes))
@@ -229,6 +233,7 @@ parser.add_argument("directory", type=Path)
 parser.add_argument("--fault")
 parser.add_argument("--nodes", type=int, default=16)
 parser.add_argument("--count", type=int, default=7)
+parser.add_argument("--group-size", type=int, default=256)
 parser.add_argument("--index", type=int)
 options = parser.parse_args()
 if options.index is None:

@@ -17,6 +17,7 @@ from expunge.models.weights import decode_weights
 from expunge.services.predictor import ensemble_loader, peer_versions
 from expunge.services.predictor.batcher import WaitLimits
 from expunge.services.sums.protocol import GetServedVersion
+from expunge.services.sums.reducer_client import ReducerClient
 from tests.support.fake_serving import FakeControlPlane, create_config, start_predictor
 from tests.support.waiting import wait_until_async
 
@@ -104,6 +105,25 @@ async def test_predictor_whose_sums_never_arrive_answers_while_versions_keep_com
             assert reply["version"] >= min_version and reply["scores"] == expected_scores[reply["version"]]
             answered_versions.add(reply["version"])
         commits.cancel()
+
+
+async def test_node_that_never_answers_does_not_delay_the_next_request_to_another(tmp_path, monkeypatch):
+    pair, call_reducer, asked_names = Pair(tmp_path), ReducerClient.call_reducer, []
+
+    async def refuse_or_block(client, node, request):
+        if isinstance(request, GetServedVersion):
+            asked_names.append(node.name)
+            if len(asked_names) == 1:
+                await asyncio.Event().wait()
+            if len(asked_names) < 5:
+                return None
+        return await call_reducer(client, node, request)
+
+    monkeypatch.setattr(peer_versions, "FETCH_TIMEOUT_SECONDS", 600)
+    async with pair.start_predictors() as lagging:
+        monkeypatch.setattr(ReducerClient, "call_reducer", refuse_or_block)
+        pair.commit_version({0: 100}, is_late=True)
+        await pair.check_reply(lagging)
 
 
 async def test_starting_predictor_gets_the_active_version_that_the_metadata_store_lacks(tmp_path):

@@ -77,14 +77,15 @@ class ModelReader(Generic[Model]):
         """Return whether every store has recently answered that it lacks the model of `voter`."""
         return voter in self._retry_times
 
-    def start_prefetch(self, voter: Voter) -> None:
-        """Read the model of `voter`, unless many reads are waiting, or it could evict one that a sum needs."""
+    def start_prefetch(self, voter: Voter) -> bool:
+        """Read the model of `voter` and return True, unless many reads wait, or it could evict one that a sum needs."""
         prefetches = self._prefetches
         byte_count = self._models.byte_count + sum(item.reference.size for item in (*prefetches, voter))
         if voter not in prefetches and len(prefetches) < MAX_PREFETCH_COUNT and byte_count <= self._max_bytes:
             prefetch = prefetches[voter] = asyncio.create_task(self.get_model(voter))
             prefetch.add_done_callback(lambda _: prefetches.pop(voter))
             prefetch.add_done_callback(discard_peer_error)
+        return voter in prefetches
 
     async def get_model(self, voter: Voter) -> Model:
         """Raises ObjectUnavailableError. A cancellation does not end the read, because a retry needs it too."""

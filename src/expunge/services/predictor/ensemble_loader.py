@@ -16,7 +16,7 @@ from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
-from expunge.catalog import Catalog, EnsembleDefinition, get_local_index, is_plug_in
+from expunge.catalog import Catalog, EnsembleDefinition, is_plug_in
 from expunge.control.quorum.lease import NO_VERSION
 from expunge.errors import ExpungeError, UnavailableError, UnreadableModelsError
 from expunge.formats import ClusterIdentity, Voter
@@ -78,6 +78,8 @@ class _PendingVersion:
     version: CommittedVersion
     definition: EnsembleDefinition
     voters: ShardVoters
+    # Its differences from the latest version at its creation, by shard index.
+    changes: dict[int, tuple[int, Voter] | None]
     attempt_count: int = 0
     # True from the start of an attempt until the next is due.
     is_attempted: bool = False
@@ -121,6 +123,8 @@ class EnsembleLoader:
         )
         self._latest = CommittedVersion(NO_VERSION, catalog)
         self._latest_voters: ShardVoters = frozenset()
+        # The elements of that set, by shard index. None is a shard without a vote.
+        self._latest_items: dict[int, tuple[int, Voter] | None] = {}
         # The highest version that was loaded, and the highest whose load has succeeded or failed.
         self._loaded_version = self._ended_version = NO_VERSION
         self._pending_versions: dict[int, _PendingVersion] = {}
@@ -151,6 +155,7 @@ class EnsembleLoader:
         self._pending_versions.setdefault(version.version, pending)
         if version.version > self._latest.version:
             self._latest, self._latest_voters, self._definition = version, pending.voters, definition
+            self._latest_items.update(pending.changes)
         self.start_loads()
 
     async def encode_sum(self, ensemble: ServedEnsemble) -> list[EncodedStripe]:
@@ -197,12 +202,12 @@ class EnsembleLoader:
                 self._ensembles.drop_result(voters)
 
     def _create_pending_version(self, version: CommittedVersion, definition: EnsembleDefinition) -> _PendingVersion:
-        changes = self._select_shards(version.find_changes(self._latest))
-        return _PendingVersion(version, definition, self._apply_changes(self._create_items(changes)))
+        changes = self._create_items(self._select_shards(version.find_changes(self._latest)))
+        return _PendingVersion(version, definition, self._apply_changes(changes), changes)
 
     def _select_shards(self, changes: Mapping[int, Voter | None]) -> dict[int, Voter | None]:
         indexes = self._definition.shard_indexes
-        return {get_local_index(index): voter for index, voter in changes.items() if index in indexes}
+        return {index - indexes.start: voter for index, voter in changes.items() if index in indexes}
 
     def _create_items(self, changes: Mapping[int, Voter | None]) -> dict[int, tuple[int, Voter] | None]:
         """Reuse the announced tuples, so that the repetitions of a group allocate none, and compare by identity."""
@@ -214,8 +219,8 @@ class EnsembleLoader:
 
     def _apply_changes(self, changes: Mapping[int, tuple[int, Voter] | None]) -> ShardVoters:
         """Return the voters of the latest version after `changes`."""
-        kept_voters = [item for item in self._latest_voters if item[0] not in changes]
-        return frozenset([*kept_voters, *filter(None, changes.values())])
+        old_items = filter(None, map(self._latest_items.get, changes))
+        return self._latest_voters.difference(old_items).union(filter(None, changes.values()))
 
     async def _prepare_model(self) -> None:
         """A model that this machine cannot load must not stop the other ensembles. A plug-in's process is replaced."""

@@ -7,6 +7,7 @@ Only a predictor with a lease sends its version, so the grantors of this history
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import random
 from collections.abc import Mapping
@@ -16,7 +17,7 @@ from msgspec import msgpack
 from expunge.config import NodeConfig
 from expunge.control.quorum.lease import Lease
 from expunge.control.state.deltas import compute_list_digest
-from expunge.errors import ExpungeError, NotFoundError, UnavailableError
+from expunge.errors import ExpungeError, UnavailableError
 from expunge.formats import VersionHeader, VoterPage
 from expunge.services.clock import read_lease_clock
 from expunge.services.predictor.committed_versions import EMPTY_PAGE
@@ -24,17 +25,22 @@ from expunge.services.predictor.rounds import RoundRunner
 from expunge.services.predictor.versions import VersionLoader
 from expunge.services.sums.protocol import GetServedVersion, PollVersionRequests, SendServedVersion, VersionCopy
 from expunge.services.sums.reducer_client import ReducerClient
-from expunge.transport.quorum import gather_quorum
 
 logger = logging.getLogger(__name__)
 
 PEER_VERSIONS_CLUSTER_VERSION = 2
-# The predictor's own load gets this long after the others have switched. The delay doubles after each fetch that loads
-# nothing, because the reducers may be overloaded, or the fetch may only share a slow link with that load.
+# The predictor's own load gets this long after the others have switched. The delay doubles whenever that load
+# overtakes a fetch, which may only have shared a slow link with it, and after each copy that loads nothing.
 MIN_FETCH_DELAY_SECONDS = 0.15
 MAX_FETCH_DELAY_SECONDS = 0.6
-MAX_ASKED_NODE_COUNT = 4
-HEDGE_SECONDS = 0.3
+DELAY_DECAY_RATIO = 0.9
+# Another node is asked after this time without a reply.
+HEDGE_SECONDS = 0.2
+MAX_CALL_COUNT = 3
+# The delay after a refusal grows, because after a start no predictor has a version for seconds.
+MIN_RETRY_SECONDS = 0.005
+MAX_RETRY_SECONDS = 0.4
+RETRY_GROWTH_RATIO = 1.5
 FETCH_TIMEOUT_SECONDS = 10
 POLL_RETRY_SECONDS = 0.5
 
@@ -48,20 +54,24 @@ class PeerVersions:
         self._rounds = rounds
         self._reducers = reducers
         self._node_name = node_name
+        # The node of the last copy.
+        self._source_name = ""
         self._has_changed = asyncio.Event()
         rounds.finish_listeners.append(self._report_lag)
         loader.version_listeners.append(self._report_lag)
 
     async def fetch_missing_versions(self) -> None:
         """Run until cancelled."""
-        delay_seconds = MIN_FETCH_DELAY_SECONDS
+        lease, delay_seconds = self._lease, MIN_FETCH_DELAY_SECONDS
         while True:
             while not self._is_behind():
                 self._has_changed.clear()
                 await self._has_changed.wait()
-            version = self._lease.get_target_version()
+            version = lease.get_target_version()
             await asyncio.sleep(delay_seconds)
-            if self._lease.select_proposal() >= version or await self._fetch_version(version):
+            if lease.select_proposal() >= version:
+                delay_seconds = max(DELAY_DECAY_RATIO * delay_seconds, MIN_FETCH_DELAY_SECONDS)
+            elif await self._fetch_version(version) and max((lease.applied_version, *lease.loaded_versions)) >= version:
                 delay_seconds = MIN_FETCH_DELAY_SECONDS
             else:
                 delay_seconds = min(2 * delay_seconds, MAX_FETCH_DELAY_SECONDS)
@@ -83,7 +93,8 @@ class PeerVersions:
         return self._loader.get_latest_version().catalog.cluster_version >= PEER_VERSIONS_CLUSTER_VERSION
 
     def _is_behind(self) -> bool:
-        return self._lease.select_proposal() < self._lease.get_target_version() and self._is_enabled()
+        is_behind = self._lease.select_proposal() < self._lease.get_target_version()
+        return is_behind and self._is_enabled() and not self._loader.has_promoted_model_error()
 
     def _report_lag(self) -> None:
         if self._is_behind():
@@ -107,34 +118,46 @@ class PeerVersions:
         return VersionCopy(header, pages, _compute_version_digest(header, version.pages), stripes)
 
     async def _fetch_version(self, min_version: int) -> bool:
-        """Return whether another predictor's version, which is at least `min_version`, is now loaded."""
-        reducers, base = self._reducers, self._loader.get_latest_version()
-        request = GetServedVersion(min_version, base.page_versions)
-
-        async def load_copy(node: NodeConfig) -> bool:
-            if (copy := await reducers.call_reducer(node, request)) is None:
-                raise NotFoundError(f"{node.name} has no idle predictor with {min_version=}")
-            if copy.header.version <= self._lease.select_proposal():
-                return False
-            indexes = range(len(copy.header.page_versions))
-            pages = dict.fromkeys(indexes, EMPTY_PAGE) | base.pages | copy.pages
-            if _compute_version_digest(copy.header, pages) != copy.digest:
-                raise UnavailableError(f"version {copy.header.version} from {node.name} does not match its digest")
-            await self._loader.add_served_version(copy.header, pages, copy.stripes)
-            self._rounds.request_round()
-            return self._lease.select_proposal() >= min_version or copy.header.version in self._lease.loaded_versions
-
+        """Ask one node after another until `min_version` is loaded. Return True at the first valid copy."""
+        reducers, calls, retry_seconds = self._reducers, set[asyncio.Task[bool]](), MIN_RETRY_SECONDS
         nodes = random.sample(list(reducers.nodes.values()), len(reducers.nodes))
-        nodes = reducers.pool.peers.sort_nodes(nodes, "reducer")[:MAX_ASKED_NODE_COUNT]
+        nodes.sort(key=lambda node: node.name != self._source_name)
+        ordered_nodes = itertools.cycle(reducers.pool.peers.sort_nodes(nodes, "reducer"))
+        # A worker's link may be so slow that concurrent copies would only delay each other.
+        max_call_count = MAX_CALL_COUNT if self._node_name in reducers.nodes else 1
+        try:
+            while self._lease.select_proposal() < min_version <= self._lease.get_target_version():
+                if len(calls) < max_call_count:
+                    calls.add(asyncio.create_task(self._load_copy(next(ordered_nodes), min_version)))
+                ended, calls = await asyncio.wait(calls, timeout=HEDGE_SECONDS, return_when=asyncio.FIRST_COMPLETED)
+                if any(call.result() for call in ended):
+                    return True
+                if ended:
+                    await asyncio.sleep(retry_seconds)
+                    retry_seconds = min(RETRY_GROWTH_RATIO * retry_seconds, MAX_RETRY_SECONDS)
+            return False
+        finally:
+            for call in calls:
+                call.cancel()
+
+    async def _load_copy(self, node: NodeConfig, min_version: int) -> bool:
+        """Return whether `node` has sent a valid copy. Without a sum, its load may only have started."""
+        base = self._loader.get_latest_version()
         try:
             async with asyncio.timeout(FETCH_TIMEOUT_SECONDS):
-                results = await gather_quorum(
-                    load_copy, nodes, required_count=1, initial_count=1, hedge_seconds=HEDGE_SECONDS
-                )
+                copy = await self._reducers.call_reducer(node, GetServedVersion(min_version, base.page_versions))
+            if copy is None or copy.header.version <= self._lease.select_proposal():
+                return False
+            pages = dict.fromkeys(range(len(copy.header.page_versions)), EMPTY_PAGE) | base.pages | copy.pages
+            if _compute_version_digest(copy.header, pages) != copy.digest:
+                raise UnavailableError(f"version {copy.header.version} does not match its digest")
+            await self._loader.add_served_version(copy.header, pages, copy.stripes)
         except (ExpungeError, TimeoutError) as error:
-            logger.debug("no predictor has sent version %d: %r", min_version, error)
+            logger.debug("cannot copy the version of %s: %r", node.name, error)
             return False
-        return any(results)
+        self._source_name = node.name
+        self._rounds.request_round()
+        return True
 
 
 def _compute_version_digest(header: VersionHeader, pages: Mapping[int, VoterPage]) -> bytes:

@@ -92,9 +92,12 @@ class KnownVoters:
         base = self._sets[delta.base_digest][0] if delta.base_digest else NO_VOTERS
         if not delta.added and not delta.removed:
             return base
-        if not delta.removed <= base.voters or not delta.added.isdisjoint(base.voters):
+        named = base.apply_changes(delta.added, delta.removed)
+        expected_count = len(base.voters) - len(delta.removed) + len(delta.added)
+        # The count shows whether all removed voters were in the base, without comparing them again.
+        if len(named.voters) != expected_count or not delta.added.isdisjoint(base.voters):
             raise InvalidInputError(f"a delta does not apply to the voters with the digest {delta.base_digest.hex()}")
-        return self._add_voters(base.apply_changes(delta.added, delta.removed), delta)
+        return self._add_voters(named, delta)
 
     async def wait_for_voters(self, delta: VoterDelta) -> NamedVoters:
         """Like `resolve_delta`, after waiting briefly for an unknown base."""
@@ -132,6 +135,7 @@ class VoterPartitioner:
     def __init__(self, reducers: ReducerClient) -> None:
         self._reducers = reducers
         self._layout: ReplicaLayout | None = None
+        self._owner_names: dict[str, str] = {}
         self._voters: VoterSet = frozenset()
         self._partition = Partition({}, {})
 
@@ -139,9 +143,11 @@ class VoterPartitioner:
         """The result does not change afterwards. Its unchanged sets are the same instances as in the last result."""
         if (layout := self._reducers.layout) is not self._layout:
             self._layout, self._voters, self._partition = layout, frozenset(), Partition({}, {})
+            self._owner_names = {}
         if voters is self._voters:
             return self._partition
-        added, removed = _group_by_owner(voters - self._voters, layout), _group_by_owner(self._voters - voters, layout)
+        added = _group_by_owner(voters - self._voters, layout, self._owner_names)
+        removed = _group_by_owner(self._voters - voters, layout, self._owner_names)
         owners, rows = dict(self._partition.owners), dict(self._partition.rows)
         changed_names = added.keys() | removed.keys()
         for name in changed_names:
@@ -165,8 +171,13 @@ def _omit_empty_sets(sets: dict[Key, NamedVoters]) -> dict[Key, NamedVoters]:
     return {key: named for key, named in sets.items() if named.voters}
 
 
-def _group_by_owner(voters: Iterable[Voter], layout: ReplicaLayout) -> defaultdict[str, list[Voter]]:
+def _group_by_owner(
+    voters: Iterable[Voter], layout: ReplicaLayout, owner_names: dict[str, str]
+) -> defaultdict[str, list[Voter]]:
+    """`owner_names` is the cache of `layout`'s first owners, by placement group."""
     voters_by_owner = defaultdict(list)
     for voter in voters:
-        voters_by_owner[layout.select_owners(get_placement_group(voter.reference.key))[0]].append(voter)
+        if (name := owner_names.get(group := get_placement_group(voter.reference.key))) is None:
+            name = owner_names[group] = layout.select_owners(group)[0]
+        voters_by_owner[name].append(voter)
     return voters_by_owner

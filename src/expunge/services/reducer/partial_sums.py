@@ -23,7 +23,14 @@ from expunge.models.weights import Buffer, decode_weights
 from expunge.services.model_reads import ModelReader
 from expunge.services.sums.protocol import StripeId, VoterSet
 from expunge.services.sums.result_cache import ByteLimit, ResultCache
-from expunge.services.sums.stripes import Stripe, StripeLayout, add_voter_checksums, run_arithmetic, verify_checksums
+from expunge.services.sums.stripes import (
+    MAX_INLINE_BYTES,
+    Stripe,
+    StripeLayout,
+    add_voter_checksums,
+    run_arithmetic,
+    verify_checksums,
+)
 from expunge.transport.quorum import discard_peer_error
 
 logger = logging.getLogger(__name__)
@@ -141,11 +148,16 @@ class PartialSums:
         return set(voters) - models.keys()
 
     async def _add_models(self, accumulators: Accumulators, models: Mapping[Voter, Buffer], sign: int) -> None:
-        def add_terms() -> None:
-            for model in models.values():
+        def add_terms(batch: list[Buffer]) -> None:
+            for model in batch:
                 self._fusion.add_terms(accumulators, decode_weights(model), sign)
 
-        await run_arithmetic(len(models) * self._layout.sum_bytes, add_terms)
+        sum_bytes, buffers = self._layout.sum_bytes, list(models.values())
+        batch_size = max(MAX_INLINE_BYTES // sum_bytes, 1)
+        for start in range(0, len(buffers), batch_size):
+            if start:
+                await asyncio.sleep(0)
+            await run_arithmetic(batch_size * sum_bytes, add_terms, buffers[start : start + batch_size])
 
     def _verify_sum(self, stripes: list[Stripe], voters: VoterSet) -> None:
         try:

@@ -12,7 +12,6 @@ from typing import Any
 
 from expunge.catalog import MAX_ENSEMBLE_COUNT, EnsembleDefinition, create_default_catalog, get_ensemble_id, is_plug_in
 from expunge.config import NodeConfig, ProcessSettings
-from expunge.control.replicas import get_placement_group
 from expunge.errors import ExpungeError, ForbiddenError, InvalidInputError, UnavailableError
 from expunge.formats import ClusterIdentity, Voter, is_model_key, parse_object_key, parse_shard_group
 from expunge.models.ensemble import create_fusion
@@ -152,9 +151,11 @@ class Reducer:
 
     async def _prefetch_model(self, request: PrefetchModel) -> None:
         _check_model_keys([voter := request.voter])
-        owner = self._reducers.nodes[self._reducers.layout.select_owners(get_placement_group(voter.reference.key))[0]]
+        owner = self._reducers.find_owner(voter)
         if owner.name == self._settings.node.name:
-            self._models.start_prefetch(voter)
+            is_read = self._models.start_prefetch(voter)
+            if is_read and (service := self._services.results.get(_get_ensemble_id([voter]))):
+                service.early_sums.add_model(voter)
         elif not request.is_forwarded and not self._pool.peers.is_avoided(owner, "reducer"):
             request = PrefetchModel(voter, is_forwarded=True)
             await self._pool.call(owner.host, owner.get_port("reducer"), request, PREFETCH_TIMEOUT_SECONDS)
@@ -176,11 +177,7 @@ class Reducer:
         return await (await self._find_service(request.stripe_id.voters)).sum_models(request)
 
     async def _find_service(self, voters: VoterSet) -> SumService:
-        """All `voters` belong to one ensemble, and the key of each names its shard."""
-        groups = (parse_object_key(voter.reference.key)[0] for voter in voters)
-        if (shard_index := parse_shard_group(next(groups, ""))) is None:
-            raise InvalidInputError("a sum needs the model of at least one shard")
-        ensemble_id = get_ensemble_id(shard_index)
+        ensemble_id = _get_ensemble_id(voters)
         return await self._services.get_result(ensemble_id, lambda: self._load_service(ensemble_id))
 
     async def _load_service(self, ensemble_id: int) -> SumService:
@@ -199,6 +196,14 @@ class Reducer:
             self._descriptions[ensemble.id] = asyncio.create_task(describe_plug_in(ensemble, identity))
         await asyncio.wait([self._descriptions[ensemble.id]])
         return self._descriptions.pop(ensemble.id).result()
+
+
+def _get_ensemble_id(voters: Iterable[Voter]) -> int:
+    """All `voters` belong to one ensemble, and the key of each names its shard."""
+    groups = (parse_object_key(voter.reference.key)[0] for voter in voters)
+    if (shard_index := parse_shard_group(next(groups, ""))) is None:
+        raise InvalidInputError("a sum needs the model of at least one shard")
+    return get_ensemble_id(shard_index)
 
 
 def _check_model_keys(voters: Iterable[Voter]) -> None:

@@ -8,7 +8,6 @@ cold sum would take. Of models that the owner cannot read, it tries only those.
 import asyncio
 
 from expunge.config import NodeConfig
-from expunge.control.replicas import get_placement_group
 from expunge.errors import ExpungeError, UnreadableModelsError
 from expunge.models.weights import Buffer
 from expunge.services.model_reads import ModelReader
@@ -29,26 +28,20 @@ RETRY_SECONDS = 0.2
 class Substitute:
     def __init__(
         self,
-        node_name: str,
         partial_sums: PartialSums,
         layout: StripeLayout,
         models: ModelReader[Buffer],
         reducers: ReducerClient,
     ) -> None:
-        self._node_name = node_name
         self._partial_sums = partial_sums
         self._layout = layout
         self._models = models
         self._reducers = reducers
         self._creation_time = asyncio.get_running_loop().time()
 
-    async def get_stripe(self, request: SumModels) -> Stripe:
-        stripe_id, reducers, loop = request.stripe_id, self._reducers, asyncio.get_running_loop()
-        if request.is_forwarded or not self._partial_sums.is_sum_cold(stripe_id.voters):
-            return await self._partial_sums.get_stripe(stripe_id)
-        group = get_placement_group(next(iter(stripe_id.voters)).reference.key)
-        owner = reducers.nodes[reducers.layout.select_owners(group)[0]]
-        if owner.name == self._node_name:
+    async def get_stripe(self, request: SumModels, owner: NodeConfig) -> Stripe:
+        stripe_id, loop = request.stripe_id, asyncio.get_running_loop()
+        if not self._partial_sums.is_sum_cold(stripe_id.voters):
             return await self._partial_sums.get_stripe(stripe_id)
         byte_count = 0 if request.has_owner_failed else sum(voter.reference.size for voter in stripe_id.voters)
         deadline = loop.time() + byte_count / MIN_SUMMED_BYTES_PER_SECOND

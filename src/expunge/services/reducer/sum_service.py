@@ -19,6 +19,7 @@ from expunge.formats import Voter
 from expunge.models.fused_ensemble import Fusion, count_bytes
 from expunge.models.weights import Buffer
 from expunge.services.model_reads import ModelReader
+from expunge.services.reducer.early_sums import EarlySums
 from expunge.services.reducer.known_voters import KnownVoters, NamedVoters, VoterPartitioner
 from expunge.services.reducer.partial_sums import PartialSums
 from expunge.services.reducer.substitute import Substitute
@@ -70,7 +71,8 @@ class SumService:
         self._partitioner = VoterPartitioner(reducers)
         self._layout = StripeLayout(fusion)
         self._partial_sums = PartialSums(fusion, self._layout, models)
-        self._substitute = Substitute(node_name, self._partial_sums, self._layout, models, reducers)
+        self.early_sums = EarlySums(self._partial_sums)
+        self._substitute = Substitute(self._partial_sums, self._layout, models, reducers)
         # By the id of the part.
         self._parts: ResultCache[StripeId, list[EncodedStripe]] = ResultCache(
             CACHED_VERSION_COUNT,
@@ -94,6 +96,7 @@ class SumService:
         ]
 
     def close(self) -> None:
+        self.early_sums.close()
         self._partial_sums.close()
         for cache in self._caches:
             cache.close()
@@ -140,7 +143,15 @@ class SumService:
         return await self._stripes[source].get_result(stripe_id, lambda: compute_stripe(named, stripe_id))
 
     async def sum_models(self, request: SumModels) -> EncodedStripe:
-        return await self._encode_stripe(await self._substitute.get_stripe(request))
+        return await self._encode_stripe(await self._get_partial_stripe(request))
+
+    async def _get_partial_stripe(self, request: SumModels) -> Stripe:
+        owner = self._reducers.find_owner(next(iter(request.stripe_id.voters)))
+        if owner.name == self._node_name:
+            self.early_sums.record_request(request.stripe_id)
+        elif not request.is_forwarded:
+            return await self._substitute.get_stripe(request, owner)
+        return await self._partial_sums.get_stripe(request.stripe_id)
 
     async def _gather_stripes(self, named: NamedVoters, part_index: int) -> list[EncodedStripe]:
         rows = self._reducers.rows
@@ -239,7 +250,7 @@ class SumService:
             has_owner_failed = self._reducers.pool.peers.get_state(owner, "reducer") is PeerState.FAILED
             request = SumModels(StripeId(owned.voters, stripe_id.index, stripe_id.count), has_owner_failed)
             if node.name == self._node_name:
-                return await self._substitute.get_stripe(request)
+                return await self._get_partial_stripe(request)
             return await self._reducers.call_reducer(node, request)
 
         parts = self._partitioner.list_owned_voters(named)

@@ -17,7 +17,7 @@ from expunge.services.sums.protocol import (
 )
 
 POLL_HOLD_SECONDS = 2
-REPLY_TIMEOUT_SECONDS = 5
+REPLY_TIMEOUT_SECONDS = 2
 
 
 class VersionRelay:

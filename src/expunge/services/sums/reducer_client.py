@@ -17,8 +17,9 @@ from enum import IntEnum
 from typing import Any, Generic, TypeVar
 
 from expunge.config import NodeConfig
-from expunge.control.replicas import REPLICA_COUNT, compute_quorum_size, get_layout
+from expunge.control.replicas import REPLICA_COUNT, compute_quorum_size, get_layout, get_placement_group
 from expunge.errors import ExpungeError, UnavailableError, UnreadableModelsError
+from expunge.formats import Voter
 from expunge.protocol import Reply, Request
 from expunge.services.sums.protocol import VoterSet
 from expunge.transport.peer_table import PeerState, get_address
@@ -85,6 +86,10 @@ class ReducerClient:
     def get_sum_level(self) -> int:
         """Return the level of a GetSum."""
         return 1 + (CallLevel.RELAY_STRIPE if len(self.rows) > 1 else CallLevel.ADD_OWNERS)
+
+    def find_owner(self, voter: Voter) -> NodeConfig:
+        """Return the node whose partial sum has the model of `voter`."""
+        return self.nodes[self.layout.select_owners(get_placement_group(voter.reference.key))[0]]
 
     def rank_reducers(self, group: str, *first_names: str) -> Sequence[str]:
         """Return all node names: the members among `first_names`, and then the owners of the placement `group`."""

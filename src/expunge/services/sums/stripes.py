@@ -5,6 +5,7 @@ verify one stripe without the others, and knows which reducer sent a wrong one.
 """
 
 import asyncio
+import operator
 from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple, TypeVar
 
@@ -12,6 +13,7 @@ import numpy as np
 import pyarrow as pa
 
 from expunge.errors import UnavailableError
+from expunge.formats import Voter
 from expunge.models.base import Array
 from expunge.models.checksums import CHECKSUM_MODULUS, compute_range_checksum
 from expunge.models.fused_ensemble import Accumulators, Fusion, copy_accumulators, count_bytes
@@ -20,12 +22,14 @@ from expunge.services.sums.protocol import EncodedStripe, VoterSet
 
 Result = TypeVar("Result")
 
-# Arithmetic on up to this many bytes takes less time than the transfer to a thread and back, on a busy machine.
-MAX_INLINE_BYTES = 4608 * 1024
+# Arithmetic on up to this many bytes takes a few milliseconds. A thread takes several times as long beside a busy event
+# loop, because it waits for the interpreter's lock after each kernel (journal/decisions/last-sum.md).
+MAX_INLINE_BYTES = 16 * 1024**2 + 64 * 1024
 # The encoding or decoding of a stripe takes this many times as long as arithmetic on its bytes.
 CODEC_COST_RATIO = 3
 # A larger sum travels in several parts, one after another, which bounds the size of every message and cache entry.
 MAX_PART_BYTES = 24 * 1024**2
+_get_checksum: Callable[[Voter], int] = operator.attrgetter("checksum")
 _CODEC = pa.Codec("zstd", compression_level=1)
 
 
@@ -104,8 +108,10 @@ class StripeLayout:
 
 def add_voter_checksums(voters: VoterSet) -> int | None:
     """Return None if a voter has none, like a model of release 0.1.0 that has not been migrated."""
-    checksums = [voter.checksum for voter in voters if voter.checksum is not None]
-    return sum(checksums) if len(checksums) == len(voters) else None
+    try:
+        return sum(map(_get_checksum, voters))
+    except TypeError:
+        return None
 
 
 def verify_checksums(stripe_checksums: Sequence[int], sum_checksum: int | None) -> None:
