@@ -76,10 +76,16 @@ def install_hooks(directory):
 
     def finish_traced_iteration(leader, now):
         finish_iteration(leader, now)
-        if state.pop("is_reply_awaited", False):  # The replies are sent two callbacks later.
-            sequence, loop = leader.machine.header.large_entry_sequence, asyncio.get_running_loop()
-            loop.call_soon(loop.call_soon, loop.call_soon, record_event, "jobs_sent", sequence)
+        if state.pop("is_reply_awaited", False):
+            record_event("committed")
+            state.setdefault("unsent_sequence", leader.machine.header.large_entry_sequence)
 
+    def send_traced_reply(connection, call_id, label, *arguments):
+        send_reply(connection, call_id, label, *arguments)
+        if label == "PollTrainers" and "unsent_sequence" in state:
+            record_event("jobs_sent", state.pop("unsent_sequence"))
+
+    send_reply, rpc._ServerConnection._send_reply = rpc._ServerConnection._send_reply, send_traced_reply
     finish_iteration, Leader._finish_iteration = Leader._finish_iteration, finish_traced_iteration
     role_process.run_service, rpc._ClientConnection.call = run_traced_service, call_slowly
     LedgerDatabase.write_items, Leader.handle_event = write_slowly, handle_traced_event
