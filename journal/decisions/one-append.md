@@ -18,6 +18,8 @@ A lookup and a commit add two round trips. That is about 0.15 s, if the gateways
    waiting ones. A gateway no longer puts a single erasure into a list's group.
 4. **The gateway's time for each id.** It parses a flat body once, hashes no absent record ids, sorts keys that hold their row indexes, and tests all ids at once for a sigma.
 5. **Hedged copies.** The SDK repeats a list after about 0.3 s. The copies counted as ids that wait for their admission, and so held the wave's retrains for one more commit. They no longer count. This was not timed.
+6. **Replies before the next iteration.** uvloop runs an expired timer before its ready callbacks. So the leader often ran a whole iteration between a commit and the replies with its jobs. That delayed the first jobs by 43 to 79 ms
+   in four of six waves. The timer now queues the iteration behind those callbacks, and the delay was 1 to 4 ms in all of six waves. The tables below precede this change, and time the jobs after that iteration.
 
 ## Measurements
 

@@ -1,9 +1,11 @@
 """An idle leader gets fewer periodic ticks, and any work restores the short interval."""
 
 import asyncio
+import time
 from unittest.mock import Mock
 
 import pytest
+import uvloop
 
 from expunge.services.controller import ticks
 
@@ -25,6 +27,8 @@ def scheduler(monkeypatch):
         delay_seconds, callback = timers.pop()
         clock.now += delay_seconds
         callback()
+        if callback == scheduler._queue_iteration:
+            run_timer()
         return delay_seconds
 
     scheduler.leader, scheduler.run_timer = leader, run_timer
@@ -61,3 +65,22 @@ def test_leader_of_many_nodes_gets_the_short_interval_only_in_a_wave(scheduler, 
     machine.membership.members, machine.dispatcher.conditions.is_wave_running = range(400), is_wave_running
     scheduler.record_activity()
     assert [scheduler.run_timer() for _ in range(3)] == [expected_seconds] * 3
+
+
+def test_replies_of_a_commit_are_sent_before_an_iteration_whose_timer_has_expired():
+    """A wave's iteration takes 50 ms, for which the committed jobs would wait."""
+    order = []
+
+    async def finish_slow_commit():
+        leader = Mock(is_committing=False, has_unanswered_poll=False, needs_iteration=False)
+        leader.machine.membership.members = ["node-0"]
+        scheduler = ticks.TickScheduler(leader, lambda _: order.append("iteration"))
+        scheduler.record_activity()
+        time.sleep(2 * ticks.TICK_SECONDS)
+        asyncio.get_running_loop().call_soon(order.append, "reply")
+        while len(order) < 2:
+            await asyncio.sleep(0)
+        scheduler.stop_ticks()
+
+    uvloop.run(finish_slow_commit())
+    assert order[:2] == ["reply", "iteration"]

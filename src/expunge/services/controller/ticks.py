@@ -94,7 +94,13 @@ class TickScheduler:
             if self._iteration_timer is not None:
                 self._iteration_timer.cancel()
             self._iteration_time = due_time
-            self._iteration_timer = self._create_timer(delay_seconds, self._start_iteration)
+            self._iteration_timer = self._create_timer(
+                delay_seconds, self._queue_iteration if delay_seconds else self._start_iteration
+            )
+
+    def _queue_iteration(self) -> None:
+        """uvloop runs an expired timer before the ready callbacks, which send the replies of the last commit."""
+        self._iteration_timer = self._loop.call_soon(self._start_iteration)
 
     def _start_iteration(self) -> None:
         self._is_urgent = self._is_requested = False
