@@ -1,5 +1,7 @@
 """What waits for the ledger archive, as explicit event sequences."""
 
+import math
+
 import pytest
 from msgspec.structs import replace
 
@@ -168,3 +170,24 @@ def test_retrained_record_waits_for_the_version_of_its_models_and_for_no_later_o
     writer.start_writes(driver.now)
     (write,) = [command for command in commands if isinstance(command, events.ArchiveFinishedErasures)]
     assert [(item.status.id, item.status.get_state()) for item in write.erasures] == [(erasure_id, "retrained")]
+
+
+def test_acknowledgment_waits_neither_for_another_record_nor_for_its_version():
+    driver, commands = ControlDriver(), []
+    retrained_id, machine = driver.erase(0), driver.machine
+    writer = ArchiveWriter(machine, commands)
+    writer.start_writes(driver.now)
+    writer.handle_update(events.ArchiveUpdated(append := commands.pop(), append.head.sequence, append.version))
+    driver.copies_records = False
+    while driver.list_dropped_shards():
+        driver.finish_jobs()
+    for shard_index in (1, 2):
+        # The fence is acknowledged as if the archive had it, and the writer then sees the archive's true position.
+        driver.set_archived_position(math.inf, math.inf)
+        erasure_id = driver.erase(shard_index)
+        machine.archive.record_write(append.head.sequence, append.version)
+        commands.clear()
+        writer.start_writes(driver.now)
+        (write,) = [command for command in commands if isinstance(command, events.ArchiveFinishedErasures)]
+        assert [item.status.id for item in write.erasures] == [erasure_id]
+    assert retrained_id in machine.erasures.uncopied

@@ -1,10 +1,14 @@
-"""The work of one iteration that removes purged erasures from the control state."""
+"""The bounds on the state that lists leave in the leader, and on each write that stores or removes it."""
 
 import pytest
 from msgspec.structs import replace
 
+from expunge import protocol
+from expunge.control import events
+from expunge.control.leader import admission, archive_writer
 from expunge.control.leader.history import HistoryOffloader
-from expunge.formats import ShardResult
+from expunge.errors import OverloadedError
+from expunge.formats import TOMBSTONE_BYTES, ShardResult
 from tests.support import control
 
 SHARD_COUNT = 256
@@ -23,7 +27,6 @@ class ReportingDriver(control.ControlDriver):
         return replace(super().create_result(job), results=results)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/leader-stalls-on-purged-lists.md")
 def test_write_of_purged_erasures_is_bounded_by_their_results(monkeypatch):
     for name in ("check_invariants", "check_status_rows"):  # They would take most of the time.
         monkeypatch.setattr(control, name, lambda machine: None)
@@ -38,3 +41,50 @@ def test_write_of_purged_erasures_is_bounded_by_their_results(monkeypatch):
     HistoryOffloader(driver.machine, commands).start_write(driver.now + 1)
     (command,) = commands
     assert sum(len(details.results) for details in command.erasures) <= MAX_RESULTS_PER_WRITE
+
+
+def test_archive_writes_are_bounded_by_their_results_and_a_single_erasure_overtakes_the_lists(monkeypatch):
+    monkeypatch.setattr(archive_writer, "MAX_RESULTS_PER_WRITE", 20)
+    driver, commands = ReportingDriver(training_seconds=0.1), []
+    driver.copies_records = False
+    list_ids = [driver.erase(*range(8), *range(8), *range(8)) for _ in range(6)]
+    single_id = driver.erase(0)
+    while driver.machine.erasures.untrained_shards:
+        driver.finish_jobs()
+    uncopied = driver.machine.erasures.uncopied
+    uncopied[single_id] = uncopied.pop(single_id)
+    writer = archive_writer.ArchiveWriter(driver.machine, commands)
+    writer.start_writes(driver.now)
+    writer.handle_update(events.ArchiveUpdated(append := commands.pop(), append.head.sequence, append.version))
+    for _ in range(archive_writer.MAX_RECORD_WRITE_COUNT):
+        writer.start_writes(driver.now)
+    writes = [command for command in commands if isinstance(command, events.ArchiveFinishedErasures)]
+    written_ids = [[details.status.id for details in write.erasures] for write in writes]
+    assert written_ids == [[*list_ids[:2], single_id], list_ids[2:4], list_ids[4:]]
+
+
+def test_lists_are_refused_before_single_erasures_until_purged_ones_have_left(monkeypatch):
+    monkeypatch.setattr(admission, "MAX_NAMED_SHARD_COUNT", 16)
+    driver = ReportingDriver()
+
+    def is_refused(id_count):
+        erasure = protocol.ErasureRequest("new", 0, bytes(id_count * TOMBSTONE_BYTES), bytes(2 * id_count))
+        try:
+            admission.ErasureAdmission(driver.machine, b"", []).submit_erasures(
+                protocol.SubmitErasures([erasure]), "gateway", driver.now, driver.now
+            )
+        except OverloadedError:
+            return True
+        driver.machine.queued_id_count = 0
+        return False
+
+    for expected in [(False, False), (True, False), (True, False), (True, True)]:
+        driver.erase(*range(8))
+        assert (is_refused(17), is_refused(1)) == expected
+    driver.replace_leader()
+    while driver.machine.erasures.unpurged:
+        assert is_refused(17)
+        driver.finish_jobs()
+        driver.sweep_nodes()
+    driver.machine.erasures.forget_erasures(list(driver.machine.erasures.purged))
+    assert driver.machine.erasures.named_shard_count == 0 and not is_refused(17)

@@ -11,7 +11,7 @@ If the deadline passes during step 2 of an acknowledgment, steps 1 and 2 are rep
 import itertools
 import math
 from collections import deque
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass
 from typing import Any
 
@@ -20,6 +20,7 @@ from msgspec.structs import replace
 from expunge.catalog import Routes
 from expunge.control.erasure.ages import AgeTracker
 from expunge.control.erasure.archive_progress import ArchiveProgress
+from expunge.control.erasure.record_batches import select_batch
 from expunge.control.erasure.stages import StageTracer
 from expunge.control.erasure.stored_erasures import StoredErasure
 from expunge.control.erasure.wave import WaveCounters
@@ -111,6 +112,8 @@ class ErasureTracker:
             "retrained_at": self.unretrained,
             "purged_at": self.unpurged,
         }
+        # The sum of the shard counts of `unfinished`. Each costs three queue entries, and a result.
+        self.named_shard_count = 0
         # How many purged erasures have left this tracker.
         self.evicted_count = 0
         # The highest sequence that has been in `clean`.
@@ -201,6 +204,7 @@ class ErasureTracker:
             shards = self._shards.select_shards(record.shard_indexes, routes, status.sequence)
         received_time = now - (unix_time - status.received_at) if status.received_at < unix_time else now
         erasure = self.unfinished[status.id] = Erasure(record, shards, received_time, is_individual)
+        self.named_shard_count += len(shards)
         if status.acknowledged_at is None:
             self.unacknowledged.add_time(received_time)
         if status.retrained_at is None:
@@ -464,13 +468,23 @@ class ErasureTracker:
             if archived.late_acknowledged_at is not None and erasure.record.status.acknowledged_at is None:
                 self._set_pending_time(erasure, "late_acknowledged_at", archived.late_acknowledged_at)
 
-    def list_uncopied_records(self, max_count: int, includes_purged: bool = True) -> list[ErasureDetails]:
+    def list_uncopied_records(
+        self,
+        max_count: int,
+        includes_purged: bool = True,
+        max_result_count: float = math.inf,
+        excluded_ids: Collection[str] = (),
+    ) -> list[ErasureDetails]:
         """Step 2. Call this only while the state equals the committed one."""
-        # A purge is the only pending state of a retrained erasure.
+        # While records are being written, each iteration calls this, and must not visit a whole backlog.
+        items = itertools.islice(self.uncopied.items(), MAX_ERASURES_PER_ITERATION if excluded_ids else None)
         erasures = (
-            item for item in self.uncopied.values() if includes_purged or item.record.status.retrained_at is None
+            erasure
+            for key, erasure in items
+            # A purge is the only pending state of a retrained erasure.
+            if key not in excluded_ids and (includes_purged or erasure.record.status.retrained_at is None)
         )
-        selected = itertools.islice(erasures, max_count)
+        selected = select_batch(erasures, max_count, max_result_count)
         return [ErasureDetails(_create_pending_status(erasure), list(erasure.results)) for erasure in selected]
 
     def confirm_copies(self, records: Iterable[ErasureDetails]) -> None:
@@ -516,7 +530,7 @@ class ErasureTracker:
     def forget_erasures(self, erasure_ids: Iterable[str]) -> None:
         """Drop purged erasures that are now in the ledger."""
         for erasure_id in erasure_ids:
-            del self.unfinished[erasure_id]
+            self.named_shard_count -= len(self.unfinished.pop(erasure_id).shards)
             self.evicted_count += 1
             self._results.delete_results(erasure := self.purged.pop(erasure_id))
             for result in erasure.results if self._restored_indexes else ():

@@ -36,6 +36,8 @@ MAX_ENTRY_ERASURES = 4000
 # About 200 MB. A refused list is sent again after a pause, in which the retrains start without it.
 MAX_QUEUED_TOMBSTONES = 6_000_000
 MAX_UNFINISHED_ERASURES = 500_000
+# Of `ErasureTracker.named_shard_count`, which takes about 1 GB. Erasures of few ids are accepted up to twice this.
+MAX_NAMED_SHARD_COUNT = 2_000_000
 # Further submissions share their lookups. A call to the ledger for each of thousands would stall the heartbeats.
 MAX_OPEN_LOOKUPS = 16
 # The fences of steady erasures wait for the next version in any case.
@@ -137,6 +139,9 @@ class ErasureAdmission:
             raise OverloadedError(f"{self._queued_tombstone_count} ids are waiting for the ledger")
         if len(self._machine.erasures.unfinished) >= MAX_UNFINISHED_ERASURES:
             raise OverloadedError(f"{MAX_UNFINISHED_ERASURES} erasures are not yet purged; see `expunge status`")
+        has_list = any(len(item.tombstones) > MAX_INDIVIDUAL_ID_COUNT * TOMBSTONE_BYTES for item in request.erasures)
+        if (shard_count := self._machine.erasures.named_shard_count) >= MAX_NAMED_SHARD_COUNT * (1 if has_list else 2):
+            raise OverloadedError(f"erasures that are not yet purged name {shard_count} shards; see `expunge status`")
         deadline_seconds = float(self._machine.config.erasure.deadline_seconds)
         erasures = [
             LedgerErasure(

@@ -3,14 +3,15 @@
 Only committed entries and versions are written. An archive that is ahead of the metadata store therefore proves a
 rollback.
 
-Entries, the version, the change number and the records of erasures each have one write in progress at a time. An append
-also carries the version, and runs in parallel with the ledger's commit watermark and the predictors' confirmations. An
-acknowledgment then waits for the write of its record (`erasures.py`).
+Entries, the version and the change number each have one write in progress at a time. An append also carries the
+version, and runs in parallel with the ledger's commit watermark and the predictors' confirmations. An acknowledgment
+then waits for the write of its record (`erasure/tracker.py`), which waits for no write of another erasure's.
 """
 
-import itertools
 import math
+from typing import NamedTuple
 
+from expunge.control.erasure.record_batches import select_batch
 from expunge.control.events import (
     AppendToArchive,
     ArchiveCommand,
@@ -29,6 +30,20 @@ from expunge.formats import ErasureDetails
 WRITE_INTERVAL_SECONDS = 0.25
 # An idle leader repeats the version at this interval, so that the health shows an outage before an erasure meets it.
 PROBE_INTERVAL_SECONDS = 5
+# The records of a wave of 500,000 ids in ten lists fit into one write.
+MAX_RESULTS_PER_WRITE = 50_000
+# Only one of them at a time has purged erasures, for which no client waits.
+MAX_RECORD_WRITE_COUNT = 4
+
+
+class _RecordWrite(NamedTuple):
+    records: list[ErasureDetails]
+    # The archive must have this version first.
+    required_version: int
+
+
+def _has_purge(records: list[ErasureDetails]) -> bool:
+    return any(details.status.purged_at is not None for details in records)
 
 
 class ArchiveWriter:
@@ -39,14 +54,16 @@ class ArchiveWriter:
         self._progress = machine.archive
         self._commands = commands
         self._append: AppendToArchive | None = None
-        self._is_writing_version = self._is_writing_change_number = self._is_writing_erasures = False
+        self._is_writing_version = self._is_writing_change_number = False
         # An append compares the archive with the committed state. No other write precedes the first that succeeds in a
         # term, or after a failure.
         self._needs_comparison, self._is_compared = True, False
         self._retry_time = self._version_write_time = -math.inf
-        # The records of the next write, and the version that the archive must have before it.
-        self._next_records: list[ErasureDetails] = []
-        self._required_version = 0
+        self._unsent_writes: list[_RecordWrite] = []
+        # These two cover the writes of records that are unsent or in progress. An erasure is in one at most.
+        self._record_write_count = 0
+        self._written_ids: set[str] = set()
+        self._is_writing_purges = False
         # Whether a write has finished since the last iteration.
         self.needs_iteration = False
         # An earlier leader may have purged these with another archive, or before 0.8.0 without one.
@@ -59,7 +76,7 @@ class ArchiveWriter:
             self._start_append()
             if self._is_compared:
                 self._start_change_number_write()
-                self._start_erasure_write()
+                self._start_record_writes()
                 self._start_version_write(now)
 
     def handle_update(self, event: ArchiveUpdated) -> None:
@@ -92,7 +109,9 @@ class ArchiveWriter:
             case WriteArchiveChangeNumber():
                 self._is_writing_change_number = False
             case ArchiveFinishedErasures():
-                self._is_writing_erasures = False
+                self._record_write_count -= 1
+                self._is_writing_purges &= not _has_purge(command.erasures)
+                self._written_ids.difference_update(details.status.id for details in command.erasures)
 
     def _start_append(self) -> None:
         head = self._machine.header.ledger_head
@@ -127,19 +146,36 @@ class ArchiveWriter:
             self._is_writing_change_number = True
             self._commands.append(WriteArchiveChangeNumber(change_number, self._machine.membership.encode_disk_list()))
 
-    def _start_erasure_write(self) -> None:
-        if self._is_writing_erasures or not self._progress.is_shared:
+    def _start_record_writes(self) -> None:
+        if not self._progress.is_shared:
             return
-        if not self._next_records:
-            machine, includes_purged = self._machine, self._progress.is_verified
-            records = machine.erasures.list_uncopied_records(MAX_ERASURES_PER_WRITE, includes_purged)
-            if includes_purged:
-                records += itertools.islice(machine.purge.unarchived.values(), MAX_ERASURES_PER_WRITE - len(records))
-            self._next_records = records
-            if any(details.status.get_state() == "retrained" for details in records):
-                # Only the version shows that a snapshot lacks the retrained models. Its write began with its commit,
-                # and the term's first append has covered the models of earlier terms.
-                self._required_version = machine.erasures.retrained_version
-        if self._next_records and self._required_version <= self._progress.version:
-            self._commands.append(ArchiveFinishedErasures(self._next_records))
-            self._is_writing_erasures, self._next_records = True, []
+        if self._record_write_count < MAX_RECORD_WRITE_COUNT:
+            records = self._select_records(includes_purged=self._progress.is_verified and not self._is_writing_purges)
+            # Only the version shows that a snapshot lacks the retrained models. Its write began with its commit, and
+            # the term's first append has covered the models of earlier terms.
+            if (version := self._machine.erasures.retrained_version) > self._progress.version:
+                self._add_record_write([item for item in records if item.status.get_state() == "retrained"], version)
+                records = [item for item in records if item.status.id not in self._written_ids]
+            self._add_record_write(records, 0)
+        writes, self._unsent_writes = self._unsent_writes, []
+        for write in writes:
+            if write.required_version <= self._progress.version:
+                self._commands.append(ArchiveFinishedErasures(write.records))
+            else:
+                self._unsent_writes.append(write)
+
+    def _select_records(self, includes_purged: bool) -> list[ErasureDetails]:
+        erasures, unarchived = self._machine.erasures, self._machine.purge.unarchived
+        records = erasures.list_uncopied_records(
+            MAX_ERASURES_PER_WRITE, includes_purged, MAX_RESULTS_PER_WRITE, self._written_ids
+        )
+        if includes_purged:
+            records += select_batch(unarchived.values(), MAX_ERASURES_PER_WRITE - len(records), MAX_RESULTS_PER_WRITE)
+        return records
+
+    def _add_record_write(self, records: list[ErasureDetails], required_version: int) -> None:
+        if records:
+            self._unsent_writes.append(_RecordWrite(records, required_version))
+            self._record_write_count += 1
+            self._is_writing_purges |= _has_purge(records)
+            self._written_ids.update(details.status.id for details in records)

@@ -4,8 +4,7 @@ Only committed values are stored, and a value leaves the control state only afte
 that asks the leader first and the ledger second therefore always finds it.
 """
 
-import itertools
-
+from expunge.control.erasure.record_batches import select_batch
 from expunge.control.events import (
     Command,
     FinishedErasuresStored,
@@ -17,8 +16,11 @@ from expunge.control.machine import ControlMachine
 
 OFFLOAD_INTERVAL_SECONDS = 0.5
 MAX_ERASURES_PER_WRITE = 2000
-# During a wave, purged erasures stay in the control state until there are this many.
+# The iteration after a write deletes its results, each of which may have its own key.
+MAX_RESULTS_PER_WRITE = 20_000
+# During a wave, purged erasures stay in the control state until there are this many, or all erasures name this many shards.
 MAX_DEFERRED_ERASURES = 50_000
+MAX_DEFERRED_SHARD_COUNT = 500_000
 
 
 class HistoryOffloader:
@@ -64,10 +66,11 @@ class HistoryOffloader:
         if versions.has_history_to_archive():
             return StoreVersionHistory(versions.get_history())
         # These writes would compete with a wave's appends for the ledger and for the leader's event loop.
-        is_wave_running = len(erasures.unenforced) > 1
-        if len(erasures.purged) < (MAX_DEFERRED_ERASURES if is_wave_running else 1):
+        is_deferred = len(erasures.unenforced) > 1 and erasures.named_shard_count < MAX_DEFERRED_SHARD_COUNT
+        if len(erasures.purged) < (MAX_DEFERRED_ERASURES if is_deferred else 1):
             return None
-        erasure_ids = list(itertools.islice(erasures.purged, MAX_ERASURES_PER_WRITE))
+        selected = select_batch(erasures.purged.values(), MAX_ERASURES_PER_WRITE, MAX_RESULTS_PER_WRITE)
+        erasure_ids = [erasure.record.status.id for erasure in selected]
         # A record leaves the control state only once the archive has it too, since no later leader would copy it.
         if not self._machine.purge.unarchived.keys().isdisjoint(erasure_ids):
             return None
