@@ -268,7 +268,6 @@ before the split into subpackages.
 - [A plug-in's undeclared file changes, and one version gives two scores](bugs/plug-in-undeclared-file-changes-scores.md)
 - [One new machine beside an unmounted archive founds its cluster again](bugs/new-machine-misses-unmounted-archive.md)
 - [Exports, large ingests, gRPC calls and waves take gigabytes without a refusal](bugs/memory-has-no-bound.md)
-- [After hundreds of medium lists, each leader stalls and is deposed](bugs/leader-stalls-on-purged-lists.md)
 - [A running leader does not notice another writer in its archive](bugs/leader-misses-second-archive-writer.md)
 - [The health raises four false alarms](bugs/health-raises-false-alarms.md)
 - [Ledgers that cannot write are `healthy`](bugs/health-misses-unwritable-ledger.md)
@@ -297,6 +296,7 @@ No program can decide these cases. Each entry has the argument.
 
 ## Fixed bugs
 
+- [After hundreds of medium lists, each leader stalls and is deposed](bugs/leader-stalls-on-purged-lists.md)
 - [A refused token can show as a lost connection](bugs/rpc-refusal-is-lost-in-a-reset.md)
 - [A node that waits for its bucket can abort at SIGTERM](bugs/waiting-node-aborts-at-sigterm.md)
 - [A node without the base founds the cluster, which then has no base](bugs/node-without-base-founds-cluster.md)
