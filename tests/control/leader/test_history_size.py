@@ -1,6 +1,5 @@
 """The bounds on the state that lists leave in the leader, and on each write that stores or removes it."""
 
-import pytest
 from msgspec.structs import replace
 
 from expunge import protocol
