@@ -18,7 +18,7 @@ OFFLOAD_INTERVAL_SECONDS = 0.5
 MAX_ERASURES_PER_WRITE = 2000
 # The iteration after a write deletes its results, each of which may have its own key.
 MAX_RESULTS_PER_WRITE = 20_000
-# During a wave, purged erasures stay in the control state until there are this many, or all erasures name this many shards.
+# During a wave, purged erasures stay in the control state until there are this many, or `named_shard_count` is this.
 MAX_DEFERRED_ERASURES = 50_000
 MAX_DEFERRED_SHARD_COUNT = 500_000
 
