@@ -30,8 +30,17 @@ def test_derived_token_has_at_most_the_predict_scope(scopes):
         assert authorizer.check_scope(header, "predict").name == "name"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/item-result-quotes-unknown-key.md")
 def test_result_of_an_item_does_not_quote_its_unknown_key():
     with pytest.raises(msgspec.ValidationError) as error:
         msgspec.json.decode(b'{"user4711": "message"}', type=RecordKey)
     assert b"user4711" not in msgspec.json.encode(create_item_results(1, {0: create_item_error(0, str(error.value))}))
+
+
+@pytest.mark.parametrize(
+    ("key", "is_quoted"), [("userId", True), ("user_id1", False), ("a` - at `$.alice", False), ("alice", False)]
+)
+def test_only_a_misspelled_field_is_quoted(key, is_quoted):
+    with pytest.raises(msgspec.ValidationError) as error:
+        msgspec.convert({key: "message"}, RecordKey)
+    item_error = create_item_error(0, str(error.value))
+    assert (key[-5:] in item_error.reason, key[-5:] in item_error.field) == (is_quoted, is_quoted)

@@ -1,5 +1,6 @@
 """Decodes the lists of a JSON body one item at a time, so that an invalid item does not refuse the others."""
 
+import difflib
 import re
 from collections.abc import Mapping
 from typing import Generic, NamedTuple, TypeVar
@@ -26,10 +27,23 @@ _LIST_DECODER = msgspec.json.Decoder(list[msgspec.Raw] | None)
 _ITEM_ERROR = re.compile(r"(?P<reason>.*?)(?: - at `\$\.?(?P<field>\w*).*`)?", re.DOTALL)
 _FIELD_IN_REASON = re.compile(r"field `(\w+)`")
 _REASONS = {"label": "must be 0 or 1", "labels": LABELS_REASON}
+_UNKNOWN_FIELD_PREFIX = "Object contains unknown field"
+_UNKNOWN_WORD = re.compile(rf"{_UNKNOWN_FIELD_PREFIX} `([A-Za-z_]{{1,20}})`( - at `\$`)?")
+_ITEM_FIELDS = ("user_id", "record_id", "text", "label", "labels", "weight", "features", "created_at", "revision")
+
+
+def _is_misspelled_field(message: str) -> bool:
+    """Any other unknown key may be an id, if a client keys its records by user."""
+    match = _UNKNOWN_WORD.fullmatch(message)
+    return match is not None and bool(difflib.get_close_matches(match[1].lower(), _ITEM_FIELDS, 1, cutoff=0.75))
 
 
 def create_item_error(index: int, message: str) -> InvalidRecordError:
     """`message` is msgspec's, with a path that starts at the item."""
+    if message.startswith(_UNKNOWN_FIELD_PREFIX) and not _is_misspelled_field(message):
+        return InvalidRecordError(
+            index, "(record)", "has an unknown field, whose name is omitted because it may be an id"
+        )
     match = _ITEM_ERROR.fullmatch(message)
     assert match is not None
     named_field = _FIELD_IN_REASON.search(match["reason"])
