@@ -22,7 +22,12 @@ Each was a choice of the design, which the manual or the journal admitted as a l
 
 In that order: call GetBucketReplication, and treat a rule as versioning; write only the position by default; none, since the alternative deletes the last good backup; a keyed placement; derive the authority from a secret that rotates.
 
-No fix was attempted, for lack of time. The last three have no test.
+No fix was attempted. The last three have no test. The first two were examined:
+
+- The manual promises that a dead letter keeps its key, value and headers (KF5), so that an operator can correct an erasure after its source has expired. Omitting them breaks that promise. Removing them later is
+  impossible for a consumer: Kafka deletes only a prefix of a partition, and an unparsable message names no user. The source topic holds the same bytes.
+- obstore signs only requests for objects, and does not expose the credentials that it has obtained, so GetBucketReplication needs a second S3 client and a further permission. A rule also does not tell whether deletions
+  are replicated, and a copy that a tool such as `rclone` makes has no rule. AWS and MinIO replicate only versioned buckets, which are refused.
 
 ## Tests
 

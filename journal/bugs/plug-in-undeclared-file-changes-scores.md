@@ -14,11 +14,24 @@ A plug-in reads a file that it does not declare, and the file changes. Its score
 
 `ChangeMonitor` watches only declared files. The periodic probes cover only their own inputs.
 
-## Proposed fix
+## Attempt
 
-Record the files that the plug-in opens or maps, and treat them as declared.
+[A prototype](../experiments/undeclared_files.py) records the files that Python opens during the load and the probes, with an audit hook, and adds their digests to the pin. Each row changes the file between two processes.
 
-No fix was attempted, for lack of time.
+| The plug-in reads the file | Scores differ | Refused |
+|---|---|---|
+| In Python, at its load | yes | yes |
+| In Python, only for an input that is no probe | yes | no |
+| With `safetensors`, at its load | yes | no |
+| With SQLite, only for such an input | yes | no |
+| In Python, at its load, without effect on a score, like a host name or a credential | no | yes |
+
+## Why it remains
+
+The prototype finds one case of four, and stops a correct plug-in. Trainers share the pin's digests, so that would stop its retraining too. The first and the last row open the same files and pass the same probes, so only a declaration tells them apart.
+
+Watching the files within one process would pass the test below and fix nothing: its replacement, or another predictor, reads the new content and matches the pin. A file that only a later input opens cannot be in any pin beforehand.
+What remains is a sandbox in which undeclared files cannot be opened. That would break each existing plug-in that reads one, so it must be a new option.
 
 ## Tests
 
