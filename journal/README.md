@@ -253,7 +253,6 @@ before the split into subpackages.
 - [Repeated pauses during an outage of the archive shorten leases](bugs/serving-pauses-in-outage.md)
 - [An outage that ends during a reset costs a healthy unpromoted shard its checkpoints](bugs/jobs-outage-ends-during-reset.md)
 - [One input can restart a plug-in on every predictor](bugs/serving-fatal-input-restarts-plug-in.md)
-- [A founding plug-in that fails its background checks is still served](bugs/models-nonconforming-founder-is-served.md)
 - [An authority expires without a warning, and a new certificate warns at once](bugs/tls-misjudges-expiry.md)
 - [A node accepts TLS files that it or its clients cannot use](bugs/tls-accepts-unusable-files.md)
 - [A surviving disk that starts after 32 further leaders loses its records](bugs/sweep-forgets-old-attempt-ranges.md)
@@ -285,7 +284,6 @@ before the split into subpackages.
 - [Without a leader, a restarted predictor waits if the metadata store lacks the active version](bugs/serving-store-lacks-active-version.md)
 - [A third copy that is still being written makes the health `degraded`](bugs/status-copy-in-flight-degrades.md)
 - [On a slow link, a replaced node's trainers delay its readiness](bugs/store-trainers-delay-catch-up.md)
-- [An item's result quotes an unknown key](bugs/item-result-quotes-unknown-key.md)
 
 ## Stated limits
 
@@ -874,3 +872,5 @@ No program can decide these cases. Each entry has the argument.
 - [A lost base blocks a drain without being named](bugs/lost-base-blocks-drain-unnamed.md)
 - [A PyTorch module's NumPy attribute gives one version two scores](bugs/models-array-attribute-changes-scores.md)
 - [A plug-in with its own option `base` never gets a leader](bugs/plug-in-with-base-option-never-leads.md)
+- [A founding plug-in that fails its background checks is still served](bugs/models-nonconforming-founder-is-served.md)
+- [An item's result quotes an unknown key](bugs/item-result-quotes-unknown-key.md)

@@ -93,6 +93,8 @@ class EnsembleDefinition(Struct, frozen=True, array_like=True):
     check_error: str | None = None
     # By output name, sorted. Any other output has `[serving] threshold`.
     thresholds: tuple[tuple[str, float], ...] = ()
+    # A founding plug-in is promoted before its checks. Until they pass or are waived, `check_error` stops predictions.
+    must_pass_checks: bool = False
 
     def get_thresholds(self, default_threshold: float) -> dict[str, float]:
         """Return the threshold of each of `label_names` in their order, or else that of the one output "label"."""
@@ -178,6 +180,11 @@ def create_default_catalog(specification: TrainingSpecification, cluster_version
 def create_built_in_specification(specification: TrainingSpecification) -> TrainingSpecification:
     """Return one with the input of `specification` and no plug-in. It loads the kernels that all models share."""
     return Config(EnsembleConfig(feature_count=specification.ensemble.feature_count)).get_specification()
+
+
+def requires_checks(specification: TrainingSpecification, config: Config) -> bool:
+    """Return whether a failed conformance check keeps a new ensemble with `specification` from being served."""
+    return ":" in specification.model.name and not config.serving.allow_nonconforming_model
 
 
 def is_plug_in(specification: TrainingSpecification) -> bool:

@@ -23,6 +23,24 @@ def test_report_that_follows_an_unpin_pins_the_trainers_again():
     assert (ensemble.training_pin, ensemble.check_error) == (FINGERPRINT, "")
 
 
+@pytest.mark.parametrize("is_waived", [False, True])
+def test_founding_plug_in_must_pass_its_checks_once(is_waived):
+    def report_check(error):
+        driver.run_iteration(protocol.ReportModelCheck(DEFAULT_ENSEMBLE_ID, error, FINGERPRINT))
+        driver.replace_leader()
+        for _ in range(20):
+            driver.advance_time(TICK_SECONDS)
+        return driver.machine.shards.catalog.get_ensemble(None).must_pass_checks
+
+    driver = ControlDriver(model=ModelConfig("package:Model"))
+    driver.replace_leader()
+    assert report_check("it fails")
+    driver.config = replace(driver.config, serving=ServingConfig(allow_nonconforming_model=is_waived))
+    assert not report_check("it fails" if is_waived else "")
+    driver.config = replace(driver.config, serving=ServingConfig())
+    assert not report_check("it fails")
+
+
 def build_plug_in_ensemble(driver):
     create_ensemble(driver, specification=replace(SPECIFICATION, model=ModelConfig("package:Model")))
     for _ in range(100):

@@ -314,13 +314,18 @@ async def test_long_requests_that_have_not_started_hold_no_version(tmp_path):
         assert [(await read_response(reader)).parse_json()["version"] for _ in range(3)] == [1, 1, 2]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/models-nonconforming-founder-is-served.md")
 async def test_founding_plug_in_that_fails_its_background_checks_is_not_served(tmp_path):
     async with start_predictor(tmp_path, create_plug_in_config(tmp_path)) as running:
-        plane = running.plane
+        plane, predictor = running.plane, running.predictor
         ensemble = replace(plane.catalog.ensembles[0], check_error="it fails (shard_isolation)")
         plane.catalog = replace(plane.catalog, ensembles=(ensemble,))
+        scores = await wait_for_scores(running, min_version=plane.commit_version({}))
+        plane.catalog = replace(plane.catalog, ensembles=(replace(ensemble, must_pass_checks=True),))
         assert (await running.predict_texts(min_version=plane.commit_version({}))).status == 503
+        await wait_until(lambda: "shard_isolation" in str(predictor._loader.list_model_errors()))
+        assert not predictor.is_serving()
+        plane.catalog = replace(plane.catalog, ensembles=(ensemble,))
+        assert await wait_for_scores(running, min_version=plane.commit_version({})) == scores
 
 
 def test_inputs_reach_the_process_unchanged():

@@ -23,6 +23,7 @@ from expunge.catalog import (
     Catalog,
     EnsembleDefinition,
     check_ensemble_name,
+    requires_checks,
 )
 from expunge.config import Config
 from expunge.control.ingest import MAX_UNCOMPACTED_BATCHES, IngestTracker
@@ -120,7 +121,7 @@ class EnsembleManager:
         self.history.check_revision(request.revision, name, PROMOTED_MODEL_NAME)
         if not ensemble.is_ready:
             raise ConflictError(f"ensemble {name} is still being built; `expunge ensemble list` shows its progress")
-        needs_checks = ":" in ensemble.specification.model.name and not self._config.serving.allow_nonconforming_model
+        needs_checks = requires_checks(ensemble.specification, self._config)
         if needs_checks and ensemble.check_error:
             raise ConflictError(
                 f"in ensemble {name}, {ensemble.check_error}. To promote it anyway, set [serving]"
@@ -199,7 +200,8 @@ class EnsembleManager:
 
     def record_model_check(self, request: ReportModelCheck) -> None:
         ensemble = add_pin(self._get_ensemble(request.ensemble_id), "training", request.fingerprint)
-        self._update_ensemble(replace(ensemble, check_error=request.error))
+        must_pass_checks = ensemble.must_pass_checks and bool(request.error)
+        self._update_ensemble(replace(ensemble, check_error=request.error, must_pass_checks=must_pass_checks))
 
     def _get_ensemble(self, ensemble_id: int) -> EnsembleDefinition:
         if (ensemble := self._shards.catalog.find_ensemble(ensemble_id)) is None:
@@ -244,6 +246,8 @@ class EnsembleManager:
         for ensemble in catalog.ensembles:
             if is_killed_check(ensemble.check_error):
                 self._update_ensemble(replace(ensemble, check_error=None))
+            elif ensemble.must_pass_checks and not requires_checks(ensemble.specification, self._config):
+                self._update_ensemble(replace(ensemble, must_pass_checks=False))
             elif ensemble.id != catalog.promoted_id and self._is_lagging(ensemble.id):
                 self._remove_ensemble(ensemble.id, unix_time)
                 self._start_build(ensemble, unix_time)

@@ -8,7 +8,9 @@ the leader's timeout. Its takeover succeeds only if the state is still the same 
 from collections.abc import Mapping
 from dataclasses import dataclass
 
-from expunge.catalog import create_default_catalog
+from msgspec.structs import replace
+
+from expunge.catalog import create_default_catalog, requires_checks
 from expunge.config import Config
 from expunge.control.erasure.stored_erasures import StoredErasures
 from expunge.control.erasure.tracker import ErasureTracker
@@ -66,10 +68,14 @@ class StateLoader:
         CONTROL_STATE_FORMAT.check_version(header.format_version, "the control state")
         write_batch, shards = WriteBatch(), load_shards(values, config, now)
         default_catalog = create_default_catalog(config.get_specification(), MAX_CLUSTER_VERSION)
+        (ensemble,) = default_catalog.ensembles
+        founding_ensembles = (replace(ensemble, must_pass_checks=True),)
+        if HEADER_KEY not in values and requires_checks(ensemble.specification, config):
+            default_catalog = replace(default_catalog, ensembles=founding_ensembles)
         if CATALOG_KEY not in values:  # The cluster is new, or its release has no rolling upgrade.
             shards.apply_catalog(default_catalog)
             write_batch.save(CATALOG_KEY, default_catalog)
-        elif not shards.catalog.revision and shards.catalog.ensembles != default_catalog.ensembles:
+        elif not shards.catalog.revision and shards.catalog.ensembles not in ((ensemble,), founding_ensembles):
             raise RolledBackError(
                 "the catalog has another specification than the cluster's identity, because a restore was interrupted."
                 " Stop the cluster and run that restore again"

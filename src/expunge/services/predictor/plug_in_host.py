@@ -51,6 +51,18 @@ class _StartedProcess(NamedTuple):
     state: ServingState
 
 
+def _is_rejected(definition: EnsembleDefinition) -> bool:
+    return definition.must_pass_checks and bool(definition.check_error)
+
+
+def _check_conformance(definition: EnsembleDefinition) -> None:
+    if _is_rejected(definition):
+        raise InvalidInputError(
+            f"{definition.check_error}. Create and promote an ensemble with a corrected plug-in, or set [serving]"
+            " allow_nonconforming_model = true on the nodes"
+        )
+
+
 class PlugInHost:
     def __init__(
         self, get_definition: Callable[[], EnsembleDefinition], identity: ClusterIdentity, leader: LeaderCaller
@@ -67,6 +79,7 @@ class PlugInHost:
 
     async def run_process(self, report_start: Callable[["PlugInHost"], Awaitable[None]]) -> NoReturn:
         """Start a process, call `report_start` once it can score, and raise ExpungeError once it no longer can."""
+        _check_conformance(self._get_definition())
         with contextlib.closing(ServingProcess(self._backoff)) as process:
             description = await process.describe_model(self._get_definition(), self._identity)
             if self._description not in (None, description):
@@ -119,6 +132,8 @@ class PlugInHost:
             self._ensembles.add(remote)
 
     def compute_scores(self, ensemble: "PinnedEnsemble", inputs: Inputs) -> Array:
+        if _is_rejected(ensemble.definition):  # Such a version is still loaded, so that no erasure waits for a lease.
+            raise PlugInUnavailableError("the plug-in has failed its conformance checks")
         started = self._started
         if self.can_serve(ensemble.definition, ensemble.catalog):
             scores = ensemble.unpinned.compute_scores(inputs)
@@ -143,6 +158,7 @@ class PlugInHost:
         definition, fingerprint = self._get_definition(), started.state.fingerprint
         if not started.process.is_running():
             raise PlugInUnavailableError(started.process.end_reason)
+        _check_conformance(definition)
         if pin_error := find_pin_error(definition, "serving", fingerprint):
             raise InvalidInputError(pin_error)
         if add_pin(definition, "serving", fingerprint) != definition:

@@ -43,6 +43,9 @@ START_TIMEOUT_SECONDS = 120
 # A promotion waits for the checks, so their first repeat is early.
 CHECK_RETRY_SECONDS = 1
 MAX_CHECK_RETRY_SECONDS = 60
+# A file that changes during the checks makes them fail. So a failure is repeated while a new process has another
+# fingerprint, but only this often, since that of a nonconforming plug-in may differ in each process.
+MAX_CHECK_REPEAT_COUNT = 2
 
 
 class UnusableModelError(InvalidInputError):
@@ -171,7 +174,7 @@ class PlugInJob:
 
 async def check_plug_in(ensemble: EnsembleDefinition, identity: ClusterIdentity, leader: LeaderCaller) -> None:
     """Run every conformance check in a further process, which no job waits for, and report the result."""
-    retry_seconds = CHECK_RETRY_SECONDS
+    retry_seconds, repeat_count = CHECK_RETRY_SECONDS, 0
     while True:
         try:
             with contextlib.closing(PlugInRunner(ensemble, identity, leader)) as runner:
@@ -183,6 +186,12 @@ async def check_plug_in(ensemble: EnsembleDefinition, identity: ClusterIdentity,
                     raise
                 except PlugInError as error:
                     check_error = f"model {ensemble.specification.model.name} fails `expunge check-model`: {error}"
+            if check_error and repeat_count < MAX_CHECK_REPEAT_COUNT:
+                with contextlib.closing(PlugInRunner(ensemble, identity, leader)) as runner:
+                    _, reloaded_model, _ = await runner.propose_pin(ensemble)
+                if reloaded_model.fingerprint != model.fingerprint:
+                    repeat_count += 1
+                    continue
             await leader.call(ReportModelCheck(ensemble.id, check_error, model.fingerprint))
             return
         except (ExpungeError, OSError) as error:

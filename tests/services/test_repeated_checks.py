@@ -1,0 +1,26 @@
+"""A failure of the background checks counts only if no changed file explains it."""
+
+from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+
+from expunge.catalog import ModelFingerprint
+from expunge.services.trainer import plug_in_runner
+
+
+@pytest.mark.parametrize(
+    ("loaded_digests", "check_errors", "expected_error"),
+    [("a", [""], ""), ("aa", ["fails"], "fails"), ("abb", ["fails", ""], ""), ("abcde", ["fails"] * 3, "fails")],
+)
+async def test_checks_are_repeated_if_the_fingerprint_has_changed(
+    monkeypatch, loaded_digests, check_errors, expected_error
+):
+    process, leader = AsyncMock(), AsyncMock()
+    process.call_in_thread.side_effect = check_errors
+    fingerprints = [ModelFingerprint("", (("base", digest.encode()),), b"") for digest in loaded_digests]
+    propose_pin = AsyncMock(side_effect=[(process, SimpleNamespace(fingerprint=item), None) for item in fingerprints])
+    monkeypatch.setattr(plug_in_runner, "PlugInRunner", lambda *arguments: Mock(propose_pin=propose_pin))
+    await plug_in_runner.check_plug_in(SimpleNamespace(id=0), None, leader)
+    assert [call.args[0].error for call in leader.call.await_args_list] == [expected_error]
+    assert (propose_pin.await_count, process.call_in_thread.await_count) == (len(loaded_digests), len(check_errors))
