@@ -247,6 +247,7 @@ before the split into subpackages.
 - [Pipelines that end together](decisions/balanced-pipelines.md)
 - [A batch's reference once for each node](decisions/job-messages.md)
 - [The last sum of a wave](decisions/last-sum.md)
+- [Fewer iterations outside waves](decisions/routine-iterations.md)
 
 ## Open bugs
 

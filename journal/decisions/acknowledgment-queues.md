@@ -25,3 +25,31 @@ Other versions wait as before, and so do all while activations are paced.
 | Four real nodes with 256 shards, where loads take 20 ms, twice | 17; 126; 288 and 18; 109; 234 | 18; 120; 308 and 15; 110; 254 |
 
 It removes a tail where loads are slow, and gains nothing where they are fast. In the second row the other stages fell by 10 to 20% too, so a part of that is the machine.
+
+## Records are archived concurrently
+
+Up to four writes of records are in progress, each of other erasures, and one at most with purged ones. A `retrained` record that waits for its version has a write of its own.
+
+In the model, with 60 ms for a write and 20 ms for a commit, the stage `report` fell from 90 to 82 ms with both seeds, of which 80 are its one write and one commit. The acknowledgment's p50 fell from 230 to 220 ms, and its p99 from 290 to 250 and 260.
+It was not measured with a real bucket. The cost is more and smaller files, up to one for each state of an erasure, until their block is compacted.
+
+## What stands in the way
+
+**Wrong guess:** that versions of new records cause most of the wait. Twelve real nodes with 1,024 shards on twelve CPUs of a virtual machine, under 3,000 records and 3.5 erasures a second, alternately before and after the change of the offers:
+
+| The virtual CPUs waited for the host, in a run of 56 s on 32 | Before: p50; p99, ms | After |
+|---|---|---|
+| 1 to 4 s | 79; 191 and 69; 152 | 71; 184 |
+| 254 to 334 s | 276; 776 | 383; 1,437 and 449; 1,054 |
+
+So with ingest and CPUs to spare the target of 0.15 s is met, and a host that withholds a sixth of the time multiplies the acknowledgment by four to six. The second row is worse after the change, and its three runs cannot separate that from the host. `fleet.py` ran beside them,
+and gave 1.00 s before, and 1.03 and 0.89 s after. Its stages `ledger`, `commit`, `leases` and `report` all doubled or tripled, and only `leases` involves a version.
+
+An acknowledgment is a chain of about twenty wake-ups and five durable writes on several machines, and `leases` ends with the slowest machine of all. These would shorten it, and were not built:
+
+| Option | Why not |
+|---|---|
+| A predictor confirms a version in the round that proposes it, which saves a round | It would have to stop answering until that round ends, and for a whole lease if the grantors are gone (P4) |
+| Reply before the last commit, or write the record beside its commit | [Each breaks a promise](acknowledgment-path.md#the-six-durable-steps) |
+| Commit a group only when every predictor has it, and not after 1 s when half do | A later fence waits for the slowest whole sum, which took 1.2 to 1.7 s in a wave on 48 machines. But it enlarges a wave's last commit, and no local run has such stragglers to measure it with |
+| A predictor keeps the last models that it has fetched | Not tried |

@@ -58,7 +58,7 @@ def test_leader_is_not_idle_during_a_commit_or_before_an_acknowledgment(schedule
 
 
 @pytest.mark.parametrize(
-    ("is_wave_running", "expected_seconds"), [(False, ticks.MAX_TICK_SECONDS), (True, ticks.TICK_SECONDS)]
+    ("is_wave_running", "expected_seconds"), [(False, ticks.MAX_ROUTINE_INTERVAL_SECONDS), (True, ticks.TICK_SECONDS)]
 )
 def test_leader_of_many_nodes_gets_the_short_interval_only_in_a_wave(scheduler, is_wave_running, expected_seconds):
     machine = scheduler.leader.machine

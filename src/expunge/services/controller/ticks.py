@@ -12,18 +12,19 @@ from collections.abc import Callable
 from expunge.control.leader.term import Leader
 from expunge.services.pacing import Pacer
 
-# The longest time between two iterations, unless the leader is idle.
+# The longest time between two iterations, unless the leader is idle or the routine interval is longer.
 TICK_SECONDS = 0.02
-# Outside a wave, it grows with the nodes up to this limit. An iteration writes to etcd, the ledger and the archive.
-MAX_TICK_SECONDS = 0.05
 # A leader is idle once it has issued only replies for IDLE_SECONDS, and no erasure awaits its acknowledgment. A request
 # still starts an iteration at once, so the longer interval delays only timeouts (journal/decisions/ci-duration.md).
 IDLE_SECONDS = 0.5
 IDLE_TICK_SECONDS = 0.1
 BURST_COUNT = 32
-# For each node, the interval of the iterations that an acknowledgment waits for, and that of all others.
+# For each node, the interval of the iterations that an acknowledgment waits for, and that of all others in a wave
+# and outside one. Most iterations write to etcd, the ledger and the archive.
 URGENT_INTERVAL_SECONDS_PER_NODE = 50e-6
-ROUTINE_INTERVAL_SECONDS_PER_NODE = 250e-6
+WAVE_INTERVAL_SECONDS_PER_NODE = 250e-6
+ROUTINE_INTERVAL_SECONDS_PER_NODE = 600e-6
+MAX_ROUTINE_INTERVAL_SECONDS = 0.05
 # The polls of predictors and grantors need no iteration. They have the urgent interval, up to this limit.
 MAX_SERVING_INTERVAL_SECONDS = 0.003
 
@@ -69,17 +70,17 @@ class TickScheduler:
             self._set_iteration_timer(
                 self._reserve_start(self._urgent_pacer, URGENT_INTERVAL_SECONDS_PER_NODE, TICK_SECONDS)
                 if self._is_urgent
-                else self._reserve_start(
-                    self._routine_pacer, ROUTINE_INTERVAL_SECONDS_PER_NODE, self._get_tick_seconds()
-                )
+                else self._routine_pacer.reserve_bounded_start(self._get_routine_seconds(), time.monotonic())
             )
 
-    def _get_tick_seconds(self) -> float:
+    def _get_routine_seconds(self) -> float:
         machine = self._leader.machine
-        routine_seconds = len(machine.membership.members) * ROUTINE_INTERVAL_SECONDS_PER_NODE
-        if routine_seconds <= TICK_SECONDS or machine.dispatcher.conditions.is_wave_running:
-            return TICK_SECONDS
-        return min(routine_seconds, MAX_TICK_SECONDS)
+        if machine.dispatcher.conditions.is_wave_running:
+            return min(len(machine.membership.members) * WAVE_INTERVAL_SECONDS_PER_NODE, TICK_SECONDS)
+        return min(len(machine.membership.members) * ROUTINE_INTERVAL_SECONDS_PER_NODE, MAX_ROUTINE_INTERVAL_SECONDS)
+
+    def _get_tick_seconds(self) -> float:
+        return max(TICK_SECONDS, self._get_routine_seconds())
 
     def _reserve_start(self, pacer: Pacer, seconds_per_node: float, max_seconds: float) -> float:
         """A timer that is due sooner may start the iteration, so the delay never exceeds one interval."""
