@@ -33,6 +33,18 @@ The simulation charges nothing for threads, so the other changes were timed by t
 Two changes that were made [for the start](../bugs/serving-saturated-reducers-never-finish.md) and [for lagging predictors](versions-from-peers.md) should shorten the tail, and were not timed in a wave. A late owner's substitute no
 longer reads all 85 of its models after 0.3 s, and a predictor whose own reducer is slow copies the sum 0.15 s after the others.
 
+## A lost zone
+
+With zones in turn, each row of 48 nodes lies in one zone. Substitutes were pseudorandom, so a third of them were in the lost zone too, and each such one cost another 0.7 s of pings. Several owners also shared a substitute,
+which computes cold sums one at a time. Each node now has its own substitute in another zone. These are three sums of 500 models after the fault, in the same simulation, with one run each:
+
+| Lost | Before this entry's changes, ms | After |
+|---|---|---|
+| A zone | 4,676; 304; 318 | 2,186; 743; 284 |
+| A node | 1,034; 984; 797 | 1,389; 246; 172 |
+
+A lost node's first sum is slower, because its substitute first asks it. The zone's first sum still needs two detections in series, of the row and then of its owners, and one cold sum.
+
 ## Cost
 
 An early sum costs a copy and a checksum for every six models, and a discarded model is added and subtracted in vain. It takes one of a reducer's twelve cached sums.

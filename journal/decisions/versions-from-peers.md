@@ -22,10 +22,10 @@ One round trip and one compressed sum: 16 to 33 ms at 45 MB/s, plus one encoding
 
 The copy is only loaded. The lease rules are unchanged, so nothing about them depends on where a version came from.
 
-The first request follows 0.15 s after the others have switched. That delay doubles up to 0.6 s while requests gain nothing, since on a slow link a copy only competes with the predictor's own load.
+The first request follows 0.15 s after the others have switched. That delay doubles up to 0.4 s while requests gain nothing, since on a slow link a copy only competes with the predictor's own load.
 
 **Wrong guess: that four nodes for each attempt suffice.** While a zone returned on one CPU, a healthy predictor still refused 6 of 1,102 requests, and lagged for 3.7 s. An attempt lasted until its last node had answered,
-and a starved one can take seconds, which is the probable cause. Now the next node is asked after 0.2 s, with three calls at most, and one from a worker.
+and a starved one can take seconds, which is the probable cause. Now the next node is asked after 0.2 s, with five calls at most, and one from a worker.
 
 ## What it does not cover
 

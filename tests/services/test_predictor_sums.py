@@ -7,6 +7,8 @@ import pytest
 from msgspec.structs import replace
 
 from expunge.config import ClusterConfig, EnsembleConfig
+from expunge.errors import UnavailableError
+from expunge.protocol import PollVersion
 from expunge.services.predictor import sum_loader
 from expunge.services.reducer.known_voters import KnownVoters
 from tests.support.fake_serving import FakeControlPlane, create_config, start_predictor
@@ -52,6 +54,23 @@ async def test_fence_does_not_need_the_fenced_model(tmp_path, plane):
     async with start_predictor(tmp_path, plane=plane) as running:
         del plane.objects[plane.voters[3].key]
         await check_version(running, {3: None})
+
+
+async def test_fence_whose_model_fails_once_does_not_report_an_unrelated_lost_model(tmp_path, plane, monkeypatch):
+    fetch_model, errors = sum_loader.SumLoader._fetch_model, [UnavailableError("no reducer answers")]
+
+    async def fail_once(*arguments):
+        if errors:
+            raise errors.pop()
+        return await fetch_model(*arguments)
+
+    async with start_predictor(tmp_path, plane=plane) as running:
+        monkeypatch.setattr(sum_loader.SumLoader, "_fetch_model", fail_once)
+        del plane.objects[plane.voters[0].key]
+        version = plane.commit_version({3: None})
+        await wait_until_async(lambda: plane.confirmed_version == version)
+        assert (await running.predict_texts()).parse_json()["voting_shards"] == 11
+        assert not errors and not any(poll.unreadable_keys for poll in plane.list_requests(PollVersion))
 
 
 async def test_wrong_sum_is_replaced_by_that_of_another_reducer(tmp_path, plane):

@@ -5,11 +5,14 @@ import contextlib
 from collections.abc import Awaitable, Callable, Coroutine, Iterator
 from typing import Any, Generic, TypeVar
 
+from expunge.errors import UnreadableModelsError
+
 Result = TypeVar("Result")
 
-# After a failure of the fallback, a late attempt gets this much more time. It may not need the model or the reducer
-# that caused the failure, and a retry would only repeat it.
+# After a failure of the fallback, a late attempt gets this much more time, since a retry would only repeat it.
 FAILURE_GRACE_SECONDS = 2
+# The attempt may not need an unreadable model, whose report would make the leader drop its shard.
+UNREADABLE_GRACE_SECONDS = 10
 
 
 class Fallback(Generic[Result]):
@@ -62,8 +65,12 @@ class Fallback(Generic[Result]):
                 self._end_attempt(0)
 
     def _handle_result(self, task: asyncio.Task[Result]) -> None:
-        has_failed = not task.cancelled() and task.exception() is not None
-        self._end_attempt(FAILURE_GRACE_SECONDS if has_failed else 0)
+        if task.cancelled() or (error := task.exception()) is None:
+            self._end_attempt(0)
+        else:
+            self._end_attempt(
+                UNREADABLE_GRACE_SECONDS if isinstance(error, UnreadableModelsError) else FAILURE_GRACE_SECONDS
+            )
 
     def _end_attempt(self, delay_seconds: float) -> None:
         if self._timeout is not None:

@@ -32,11 +32,11 @@ PEER_VERSIONS_CLUSTER_VERSION = 2
 # The predictor's own load gets this long after the others have switched. The delay doubles whenever that load
 # overtakes a fetch, which may only have shared a slow link with it, and after each copy that loads nothing.
 MIN_FETCH_DELAY_SECONDS = 0.15
-MAX_FETCH_DELAY_SECONDS = 0.6
+MAX_FETCH_DELAY_SECONDS = 0.4
 DELAY_DECAY_RATIO = 0.9
 # Another node is asked after this time without a reply.
 HEDGE_SECONDS = 0.2
-MAX_CALL_COUNT = 3
+MAX_CALL_COUNT = 5
 # The delay after a refusal grows, because after a start no predictor has a version for seconds.
 MIN_RETRY_SECONDS = 0.005
 MAX_RETRY_SECONDS = 0.4

@@ -93,8 +93,24 @@ class SumLoader:
             return SummedEnsemble(self._fusion, self._layout.zeros, 0)
         async with self._load_lock:
             fallback = Fallback(lambda: self._load_whole_sum(voters), self._report_delay, not self._is_large)
-            ensemble = self._bases[voters] = await fallback.run_attempt(self._try_derivation(voters, fallback))
+            try:
+                ensemble = await fallback.run_attempt(self._try_derivation(voters, fallback))
+            except UnreadableModelsError as error:
+                ensemble = await self._repeat_derivation(voters, error)
+            self._bases[voters] = ensemble
             return ensemble
+
+    async def _repeat_derivation(self, voters: VoterSet, error: UnreadableModelsError) -> SummedEnsemble:
+        """The whole sum's `error` would drop shards. The changed models may not need those, and may arrive by now."""
+
+        async def raise_error() -> SummedEnsemble:
+            raise error
+
+        base_voters, keys = self._find_nearest_voters(list(self._bases), voters), set(error.list_keys())
+        if base_voters is None or any(voter.reference.key in keys for voter in base_voters ^ voters):
+            raise error
+        fallback = Fallback(raise_error, lambda: None, may_overlap=True)
+        return await fallback.run_attempt(self._try_derivation(voters, fallback))
 
     async def encode_ensemble(self, ensemble: SummedEnsemble) -> list[EncodedStripe]:
         """Return the sum of `ensemble` for another predictor, or no stripes if it has several parts."""

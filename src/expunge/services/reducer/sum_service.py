@@ -254,7 +254,7 @@ class SumService:
             return await self._reducers.call_reducer(node, request)
 
         parts = self._partitioner.list_owned_voters(named)
-        rankings = {owned: self._reducers.rank_reducers(f"models-{name}", name) for name, owned in parts.items()}
+        rankings = {owned: self._reducers.rank_owner_reducers(name) for name, owned in parts.items()}
         return await self._add_input_stripes(stripe_id, rankings, fetch_partial_stripe, CallLevel.SUM_MODELS)
 
     async def _add_input_stripes(

@@ -73,15 +73,19 @@ class ReducerClient:
         # The node names in rows of MAX_STRIPE_COUNT or more, or in one row. Column i of a row handles its stripe i.
         self.rows: list[list[str]] = []
         self.has_several_hosts = False
+        # By node name, a node of another zone. The nodes of a zone have different ones, as far as there are enough.
+        self._substitute_names: dict[str, str] = {}
         self.set_nodes(nodes)
 
     def set_nodes(self, nodes: Sequence[NodeConfig]) -> None:
         if nodes:
-            nodes = sorted(nodes, key=lambda node: (len(node.name), node.name), reverse=True)
+            nodes, old_layout = sorted(nodes, key=lambda node: (len(node.name), node.name), reverse=True), self.layout
             self.nodes, self.layout = {node.name: node for node in nodes}, get_layout(nodes)
             self.has_several_hosts = len({node.host for node in nodes}) > 1
             row_count = max(len(nodes) // MAX_STRIPE_COUNT, 1)
             self.rows = [list(self.nodes)[index::row_count] for index in range(row_count)]
+            if self.layout is not old_layout:
+                self._substitute_names = _assign_substitutes({name: self.layout.zones[name] for name in self.nodes})
 
     def get_sum_level(self) -> int:
         """Return the level of a GetSum."""
@@ -100,6 +104,10 @@ class ReducerClient:
                 names.insert(0, name)
         return names
 
+    def rank_owner_reducers(self, name: str) -> Sequence[str]:
+        """Return the ranking of the reducers that may sum the models of the node `name`."""
+        return self.rank_reducers(f"models-{name}", name, self._substitute_names.get(name, name))
+
     def rank_roots(self, column: int, *first_names: str) -> Sequence[str]:
         """Return the ranking of the reducers that may add the rows of a stripe, after `first_names`."""
         names = [row[column % len(row)] for row in self.rows]
@@ -111,13 +119,14 @@ class ReducerClient:
         return self.rank_reducers(f"row-{row_index}-{column}", *names)
 
     def _select_with_substitute(self, names: list[str], index: int) -> list[str]:
-        """Return the name at `index`, and the next one in another zone, if there is one.
+        """Return the name at `index`, and the next one in another zone, or else that node's own substitute.
 
         The nodes of a row or a column call each other, so such a substitute has noticed a failure by itself already.
         """
         first_name, *others = names[index % len(names) :] + names[: index % len(names)]
         zones = self.layout.zones
-        return [first_name, *[name for name in others if zones[name] != zones[first_name]][:1]]
+        default_name = self._substitute_names.get(first_name, first_name)
+        return [first_name, next((name for name in others if zones[name] != zones[first_name]), default_name)]
 
     async def call_reducer(self, node: NodeConfig, request: Request[Reply]) -> Reply:
         return await self.pool.call(*get_address(node, "reducer"), request, CALL_TIMEOUT_SECONDS)
@@ -288,6 +297,17 @@ class _Distribution(Generic[Item, Result]):
         if keys := self.lost_keys | {key for key, count in self._unreadable_counts.items() if count >= required_count}:
             return UnreadableModelsError.from_keys(keys)
         return UnavailableError(f"no reducer returned the sum; {self._last_error}")
+
+
+def _assign_substitutes(zones: Mapping[str, str]) -> dict[str, str]:
+    """`zones` is by node name. The nodes of each zone get the other nodes that follow its first, in their order."""
+    names, substitute_names = list(zones), dict[str, str]()
+    for zone in set(zones.values()):
+        zone_names = [name for name in names if zones[name] == zone]
+        start = names.index(zone_names[0])
+        other_names = [name for name in names[start:] + names[:start] if zones[name] != zone]
+        substitute_names.update(zip(zone_names, itertools.cycle(other_names)))
+    return substitute_names
 
 
 def _has_succeeded(call: _Call[Result]) -> bool:
