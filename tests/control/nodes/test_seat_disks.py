@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from expunge.config import Quorum
 from expunge.control.machine import ControlMachine
+from expunge.control.nodes.seat_disks import SEAT_DISKS_KEY
 from expunge.control.quorum.changes import has_majority
 from expunge.control.quorum.grantor import Grantor, RenewLease, compute_retention_seconds
 from expunge.errors import UnavailableError
@@ -80,6 +81,42 @@ def test_predecessor_is_in_no_majority_once_its_successor_is(driver):
     driver.replace_leader()
     driver.run_machines("old new second third")
     assert driver.can_grant_lease("new second") and driver.is_counted("new")
+    assert not driver.can_grant_lease("old third") and not driver.is_counted("old")
+
+
+def test_new_cluster_keeps_its_first_generation_through_a_failover(driver):
+    driver.replace_leader()
+    driver.run_machines("old second third")
+    assert driver.quorum.generation == 1
+
+
+@pytest.mark.parametrize("running_disk_ids", ["new second third", "new third"])
+def test_predecessor_is_in_no_majority_after_a_restore_has_lost_the_seats(driver, running_disk_ids):
+    driver.replace_disk()
+    del driver.stored[SEAT_DISKS_KEY]
+    driver.replace_leader()
+    for disk_id in ("second", "third"):
+        driver.grantors[disk_id] = Grantor(MACHINES[disk_id].name, driver.lease_seconds, driver.now)
+    # A partition may start at any moment, so no member may pass through the predecessor's generation.
+    for _ in range(40):
+        driver.run_machines(running_disk_ids, seconds=0.25)
+        assert not driver.can_grant_lease("old second") and not driver.can_grant_lease("old third")
+    driver.run_machines(f"old {running_disk_ids}")
+    assert driver.can_grant_lease("new third") and driver.is_counted("new")
+    assert not driver.can_grant_lease("old third") and not driver.is_counted("old")
+
+
+def test_machine_that_was_replaced_before_the_finalization_is_in_no_majority_after_it(driver):
+    driver.machine.ensembles.set_cluster_version(1)
+    driver.run_machines("old second third")
+    driver.replace_leader()
+    driver.replace_disk()
+    driver.run_machines("new second third")
+    assert driver.quorum.generation == 1 and driver.can_grant_lease("old third")
+    driver.machine.ensembles.set_cluster_version(2)
+    driver.run_machines("new second third", seconds=1)
+    assert driver.can_grant_lease("new second") and driver.is_counted("new")
+    driver.run_machines("old new second third")
     assert not driver.can_grant_lease("old third") and not driver.is_counted("old")
 
 

@@ -12,6 +12,9 @@ hands in three stages once the node's store runs on another disk:
 | Settled    | The new disk | Yes               |                                                                 |
 
 The predecessor never learns the later generation. See journal/bugs/replaced-machine-counts-as-its-successor.md.
+
+After a restore or an upgrade, a seat has no record and may have an unknown predecessor. It is vacant only until the
+generation is raised, because a wait for the other members would need all of them.
 """
 
 from collections.abc import Mapping
@@ -21,7 +24,7 @@ from msgspec.structs import replace
 from expunge.control.nodes.membership import Membership
 from expunge.control.quorum.changes import MIN_MEMBER_COUNT, has_majority
 from expunge.control.state.write_batch import WriteBatch, load_values
-from expunge.control.versions.acknowledgment import GrantorTracker
+from expunge.control.versions.acknowledgment import GRANTORS_KEY, GrantorTracker
 from expunge.formats import Message
 from expunge.protocol import PollGrantor
 
@@ -32,7 +35,7 @@ SEAT_DISKS_CLUSTER_VERSION = 2
 class Seat(Message, frozen=True):
     # See `PollSweep.node_disk_id`. A new objects directory is no other machine, so it does not change the seat.
     disk_id: str
-    # The predecessor's `store_disk_id`. Empty once the seat is settled.
+    # The predecessor's `store_disk_id`. Empty if that is unknown, and once the seat is settled.
     previous_disk_id: str = ""
     # The first generation that the predecessor cannot know, while the seat is vacant. Otherwise 0.
     required_generation: int = 0
@@ -50,6 +53,9 @@ class SeatDiskTracker:
         self._seats = self._committed_seats = next(load_values(stored, SEAT_DISKS_KEY, dict[str, Seat]), {})
         # By name, the disk of the last poll. A seat without a record goes to that disk.
         self._polled_disk_ids: dict[str, str] = {}
+        self._is_founder = GRANTORS_KEY not in stored
+        # The members without a record for which another machine may have got updates in the current generation.
+        self._unrecorded_names = self._list_unrecorded_names()
         # By name, when this leader first saw the seat recovering.
         self._recovery_start_times: dict[str, float] = {}
 
@@ -70,12 +76,15 @@ class SeatDiskTracker:
 
     def advance_seats(self, cluster_version: int, now: float) -> None:
         names = self._grantors.list_member_names()
+        if cluster_version < SEAT_DISKS_CLUSTER_VERSION:
+            self._unrecorded_names = self._list_unrecorded_names()
         # Each majority of two members has both, and a single member has no peer that could tell its machines apart.
         if cluster_version < SEAT_DISKS_CLUSTER_VERSION or len(names) < MIN_MEMBER_COUNT:
             names = ()
         seats = {name: seat for name in names if (seat := self._advance_seat(name, now))}
         if seats != self._seats:
             self._seats = seats
+            self._unrecorded_names -= seats.keys()
             self._write_batch.save(SEAT_DISKS_KEY, seats)
 
     def record_commit(self) -> None:
@@ -85,14 +94,19 @@ class SeatDiskTracker:
         """A refusal applies at once, and a permission only after its commit."""
         return [seat for seats in (self._seats, self._committed_seats) if (seat := seats.get(request.node_name))]
 
+    def _list_unrecorded_names(self) -> set[str]:
+        names = self._grantors.list_member_names()
+        return set() if self._is_founder or len(names) < MIN_MEMBER_COUNT else set(names) - self._seats.keys()
+
     def _advance_seat(self, name: str, now: float) -> Seat | None:
         if (seat := self._seats.get(name)) is None:
-            return Seat(disk_id) if (disk_id := self._polled_disk_ids.get(name)) else None
+            generation = self._grantors.get_generation() + 1 if name in self._unrecorded_names else 0
+            return Seat(disk_id, "", generation) if (disk_id := self._polled_disk_ids.get(name)) else None
         member = self._membership.members.get(name)
         if member and (report := member.report):
             if (disk_id := report.node_disk_id or report.disk_id) != seat.disk_id:
                 store_disk_id = seat.store_disk_id or seat.disk_id
-                previous_disk_id = seat.previous_disk_id if seat.required_generation else store_disk_id
+                previous_disk_id = (seat.required_generation and seat.previous_disk_id) or store_disk_id
                 return Seat(disk_id, previous_disk_id, self._grantors.get_generation() + 1, report.disk_id)
             if seat.store_disk_id != report.disk_id:
                 seat = replace(seat, store_disk_id=report.disk_id)
@@ -106,12 +120,16 @@ class SeatDiskTracker:
         return seat
 
     def _is_predecessor_excluded(self, seat: Seat) -> bool:
+        if not seat.previous_disk_id:
+            return self._grantors.get_generation() >= seat.required_generation
         names = set(self._grantors.list_member_names())
+        vacant_names = {
+            name for name, item in self._seats.items() if item.required_generation and item.previous_disk_id
+        }
         if not (reported_names := self._grantors.list_reported_names(seat.required_generation)):
             # Nobody can report if every seat is vacant.
-            return all(name in self._seats and self._seats[name].required_generation for name in names)
+            return names <= vacant_names
         # Predecessors that are a majority by themselves cannot be excluded, so only the other members are awaited.
-        vacant_names = {name for name, item in self._seats.items() if item.required_generation}
         if names - reported_names <= vacant_names or not has_majority(names - reported_names, names):
             return True
         # A disk that is no longer a previous directory was declared destroyed. This ends the wait for a lost member.
