@@ -6,6 +6,7 @@ import re
 import shutil
 import signal
 import struct
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
 import pytest
@@ -65,6 +66,21 @@ def test_three_grow_to_five_while_serving_and_then_resume_without_two_founders(t
             # A model that was only in memory when every node was killed is trained again.
             assert get_settled_digests(client) == expected_digests
             assert client.erase(["u238"]).state != "queued"
+
+
+def test_node_becomes_a_member_only_once_the_archive_names_it(tmp_path):
+    with MachineCluster(tmp_path) as cluster, cluster.create_client() as client, ThreadPoolExecutor() as executor:
+        cluster.start_nodes()
+        ingest_records(cluster)
+        cluster.install_node("d")
+        cluster.start_nodes("d")
+        wait_until(lambda: len(run_command(cluster, "a", "status", "--wait-healthy")["nodes"]) == 4)
+        (tmp_path / "archive").rename(tmp_path / "unmounted")
+        addition = executor.submit(run_command, cluster, "a", "quorum", "add", "d")
+        wait_until(lambda: addition.done() or "has not recorded d" in (client.get_status().quorum.wait_reason or ""))
+        assert client.get_status().quorum.members == list("abc")
+        (tmp_path / "unmounted").rename(tmp_path / "archive")
+        assert addition.result()["members"] == list("abcd")
 
 
 @pytest.mark.parametrize("has_managed_etcd", [True, False])

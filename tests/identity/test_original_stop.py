@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from expunge.cluster.backup import original_stop
 from expunge.cluster.backup.original_stop import OriginalProbe, OriginalState
 from expunge.cluster.ports import reserve_ports
-from expunge.config import NodeConfig
+from expunge.config import NodeConfig, QuorumChange
 from expunge.control.quorum.grantor import Grantor, RenewLease
 from expunge.errors import (
     ClusterReplacedError,
@@ -63,6 +63,17 @@ async def test_running_minority_must_confirm_its_stop(create_settings, running_h
     original, replacement = await start_with_erasure(create_settings("abc")), Disks(create_settings("xyz"))
     with pytest.raises(ConflictError, match=f"at {running_host}:8700 has not confirmed"):
         await replacement.restore_backup(original, "replace", FixedProbe(**{running_host: OriginalState.RUNNING}))
+
+
+@pytest.mark.parametrize("replacement_hosts", ["xyz", "abc"])
+async def test_node_that_was_joining_at_the_last_claim_must_confirm_its_stop(create_settings, replacement_hosts):
+    settings = create_settings("abc")
+    quorum = settings.quorum.create_next_generation(settings.quorum.members, QuorumChange("add", NodeConfig("d", "d")))
+    original = await start_with_erasure(replace(settings, quorum=quorum))
+    probe = FixedProbe(d=OriginalState.RUNNING)
+    probe._own_location = Location(tuple(f"{host}:8700" for host in replacement_hosts))
+    with pytest.raises(ConflictError, match="at d:8700 has not confirmed"):
+        await Disks(create_settings(replacement_hosts)).restore_backup(original, "replace", probe)
 
 
 @pytest.mark.parametrize("is_old", [False, True])

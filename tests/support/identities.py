@@ -27,6 +27,9 @@ class MemoryLedger:
     async def read_items(self, keys):
         return [self.items[key] for key in keys if key in self.items]
 
+    def take_entry_item(self, entry):
+        raise NotImplementedError("this ledger holds no entries")
+
     async def merge_items(self, items):
         for item in items:
             self.items[item.key] = max(self.items.get(item.key, item), item, key=lambda item: (item.rank, item.value))

@@ -33,6 +33,8 @@ class Location(Struct, frozen=True):
     generation: int = 0
     # The other addresses in `[cluster] nodes`.
     other_nodes: tuple[str, ...] = ()
+    # The address of the node that is being added. It may have become a member during an outage of the storage.
+    joining_members: tuple[str, ...] = ()
 
     def describe_members(self) -> str:
         return ", ".join(self.members)

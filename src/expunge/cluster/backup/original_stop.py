@@ -5,6 +5,8 @@ predictors would serve the users whom the replacement erases.
 
 Every member must have stopped, not only a majority. A controller that has seen a leader run skips the start-up checks,
 so it would lead without reading the claims as soon as the stopped members start again.
+
+The claim names every member, because a node joins the quorum only after the claim has it (`quorum_driver.py`).
 """
 
 import asyncio
@@ -77,12 +79,14 @@ class OriginalProbe:
 
     async def _fetch_unstopped_members(self, location: Location) -> dict[str, OriginalState]:
         """Return the state of each member that is not STOPPED, by address."""
-        if location.members == self._own_location.members:
+        is_own_location = location.members == self._own_location.members
+        if is_own_location and not location.joining_members:
             return {}
         host_name, _, path = location.members[0].partition(":")
         members: Sequence[NodeConfig]
         if not path.startswith("/"):
-            addresses = (member.rpartition(":") for member in location.members)
+            probed_members = location.joining_members + (() if is_own_location else location.members)
+            addresses = (member.rpartition(":") for member in probed_members)
             members = [NodeConfig(host, host, int(base_port)) for host, _, base_port in addresses]
         else:
             if host_name != socket.gethostname():  # `expunge up` listens only on loopback.

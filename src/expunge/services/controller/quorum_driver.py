@@ -33,6 +33,9 @@ from expunge.services.controller.quorum_probe import (
     find_unreachable_names,
     measure_blocked_seconds,
 )
+from expunge.storage.archive.location import create_quorum_location
+from expunge.storage.archive.records import create_archive_record
+from expunge.storage.archive.search import find_archive
 from expunge.storage.ledger.protocol import GetLedgerReport
 from expunge.storage.metadata.interface import MetadataStore
 from expunge.storage.quorum_view import QUORUM_KEY, ExchangeQuorum, SupervisorReport, open_quorum_view
@@ -44,6 +47,7 @@ if TYPE_CHECKING:
 logger = logging.getLogger(__name__)
 
 CALL_TIMEOUT_SECONDS = 2
+CLAIM_TIMEOUT_SECONDS = 10
 STEP_INTERVAL_SECONDS = 0.1
 IDLE_INTERVAL_SECONDS = 5
 
@@ -202,10 +206,23 @@ class QuorumDriver:
         if not is_change_applied(quorum):
             if reason := find_service_blocker(quorum, await find_unreachable_names(self._pool, quorum, self._etcd)):
                 return reason
+            if change.action == "add" and not await self._is_addition_claimed(quorum):
+                return f"the ledger archive has not recorded {change.node.name} yet"
         elif not machine.grantors.has_handed_over(quorum.generation, time.monotonic()):
             return "the leases that the old members granted may not have expired"
         await self._commit_quorum(stored_data, advance_change(quorum))
         return None
+
+    async def _is_addition_claimed(self, quorum: Quorum) -> bool:
+        """A restore that replaces this cluster waits only for the stop of the nodes that the archive's claim names."""
+        if self._settings.is_local_cluster:
+            return True
+        claim = None
+        with contextlib.suppress(UnavailableError, TimeoutError):
+            async with asyncio.timeout(CLAIM_TIMEOUT_SECONDS):
+                archive = await find_archive(self._settings, create_archive_record(self._settings))
+                claim = await archive.read_claim() if archive else None
+        return claim is not None and replace(claim.location, other_nodes=()) == create_quorum_location(quorum, ())
 
     async def _commit_replacement(self, machine: ControlMachine, stored_data: bytes | None, quorum: Quorum) -> bool:
         """Return whether the planner had a record to commit."""

@@ -24,7 +24,13 @@ def read_location(settings: ProcessSettings) -> Location:
 def create_quorum_location(quorum: Quorum, configured_nodes: Iterable[NodeConfig]) -> Location:
     """Return the location of a cluster of `expunge node`."""
     other_nodes = set(configured_nodes) - set(quorum.members)
-    return Location(_list_addresses(quorum.members), quorum.generation, _list_addresses(other_nodes))
+    joining_nodes = [quorum.change.node] if quorum.change and quorum.change.action == "add" else []
+    return Location(
+        _list_addresses(quorum.members),
+        quorum.generation,
+        _list_addresses(other_nodes),
+        _list_addresses(set(joining_nodes) - set(quorum.members)),
+    )
 
 
 def create_directory_location(data_directory: Path) -> Location:
