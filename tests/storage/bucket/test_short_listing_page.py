@@ -1,8 +1,7 @@
 """A listing whose first page is short, and whose other replies are error documents with status 200."""
 
+import itertools
 from contextlib import suppress
-
-import pytest
 
 from expunge.errors import UnavailableError
 from expunge.storage.bucket.s3_client import create_store
@@ -10,7 +9,6 @@ from expunge.storage.bucket.s3_listing import list_directory_async
 from tests.support import mock_s3 as mock_s3_module
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/s3-short-page-hides-directory.md")
 async def test_directory_after_a_short_page_is_not_reported_as_empty(mock_s3, monkeypatch):
     def fail_listing(request):
         is_first_ancestor_page = "delimiter" in request.query and "continuation-token" not in request.query
@@ -21,3 +19,26 @@ async def test_directory_after_a_short_page_is_not_reported_as_empty(mock_s3, mo
     mock_s3.intercept_request = fail_listing
     with suppress(UnavailableError):
         assert await list_directory_async(create_store(mock_s3.config, ""), "b") == ["entry"]
+
+
+async def test_short_pages_and_error_documents_hide_no_key(mock_s3, monkeypatch):
+    monkeypatch.setattr(mock_s3_module, "PAGE_SIZE", 1)
+    store, listed_count = create_store(mock_s3.config, ""), 0
+    for pattern in itertools.product((None, (200, "InternalError")), repeat=6):
+        mock_s3.objects = {f"expunge/{key}": b"" for key in ("a/b/1", "a/b/2", "a/b/3")}
+        errors = list(pattern)
+        mock_s3.intercept_request = lambda request, errors=errors: (
+            errors.pop() if errors and "list-type" in request.query else None
+        )
+        with suppress(UnavailableError):
+            assert await list_directory_async(store, "a/b") == ["1", "2", "3"], pattern
+            listed_count += 1
+    assert listed_count > 32
+
+
+async def test_directory_with_a_later_sibling_takes_one_request(mock_s3):
+    requests = []
+    mock_s3.objects = {"expunge/a/claims/1": b"", "expunge/a/markers/1": b""}
+    mock_s3.intercept_request = requests.append
+    assert await list_directory_async(create_store(mock_s3.config, ""), "a/claims") == ["1"]
+    assert len(requests) == 1
