@@ -12,14 +12,25 @@ On a mock only. The listing of a directory gets an error document with status 20
 
 ## Cause
 
-`_is_absent` takes any listing that does not end on a full page for complete. [obstore does not expose the document](s3-foreign-key-fails-listings.md).
+`_is_absent` took any listing that does not end on a full page for complete. [obstore does not expose the document](s3-foreign-key-fails-listings.md).
+The rule for a directory with keys had the same hole: a short page that ends with the last known key, and an error document for its continuation, hid the later keys.
 
-## Proposed fix
+## Fix
 
-Accept the parent's entries only if one follows the directory, and otherwise list up to the end key. That needs permission to write in more cases.
+A listing ends only at a key after the directory, which no error document can imitate. It looks in the parent first, then in the whole prefix, and then writes the end key.
 
-No fix was attempted, for lack of time.
+## What remains
+
+The old rules still apply in two cases: the directory is the last of the prefix, which has no end key, and the credentials cannot write one; or the page has a key that obstore rejects.
+A refusal would fail restores with read-only credentials, and bring back [the outage beside a foreign key](s3-foreign-key-fails-listings.md). A fix needs the raw reply from obstore.
+
+## Cost
+
+A listing can return up to 1,000 keys of later directories, and most prefixes get the end key. An acknowledgment waits for one listing, that of the claims, which now takes one request instead of two.
+On a loopback mock, its median of 200 was 1.5 ms in three runs, and 2.4, 2.9 and 3.4 ms before.
 
 ## Tests
 
 - `tests/storage/bucket/test_short_listing_page.py::test_directory_after_a_short_page_is_not_reported_as_empty`
+- `tests/storage/bucket/test_short_listing_page.py::test_short_pages_and_error_documents_hide_no_key`
+- `tests/storage/bucket/test_short_listing_page.py::test_short_page_hides_no_directory_from_read_only_credentials`, which is expected to fail

@@ -43,6 +43,7 @@ from expunge.control.state.skipped_attempts import (
     MAX_SKIPPED_RANGE_COUNT,
     add_skipped_attempts,
     compute_clock_attempt_id,
+    drop_old_ranges,
 )
 from expunge.control.state.write_batch import Changes, load_values
 from expunge.control.versions.acknowledgment import GrantorTracker, Requirement
@@ -558,8 +559,9 @@ class ControlMachine:
         if unread is None or len(unread.skipped) <= MAX_SKIPPED_RANGE_COUNT:
             return
         if all(member.swept_round for member in self.membership.list_required_sweepers()):
-            self.unread_data = msgspec.structs.replace(unread, skipped=unread.skipped[-MAX_SKIPPED_RANGE_COUNT:])
-            self.write_batch.save(UNREAD_DATA_KEY, self.unread_data)
+            self.unread_data = drop_old_ranges(unread)
+            if self.unread_data != unread:
+                self.write_batch.save(UNREAD_DATA_KEY, self.unread_data)
 
     def _save_header(self) -> None:
         self.header.saved_at = self.unix_time

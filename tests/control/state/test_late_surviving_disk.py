@@ -1,13 +1,11 @@
 """A disk of a lost history that starts long after its cluster was founded again."""
 
-import pytest
-
-from expunge.control.state.skipped_attempts import MAX_SKIPPED_RANGE_COUNT
+from expunge.control.state.skipped_attempts import MAX_SKIPPED_RANGE_COUNT, add_skipped_attempts, drop_old_ranges
+from expunge.formats import EPOCH_SHIFT
 from tests.control.state.test_skipped_attempts import is_unread, open_attempt
 from tests.support.control import ControlDriver
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/sweep-forgets-old-attempt-ranges.md")
 def test_ids_of_a_lost_history_stay_unread_through_many_leaders():
     driver = ControlDriver()
     lost_id = open_attempt(driver) + 1
@@ -18,3 +16,14 @@ def test_ids_of_a_lost_history_stay_unread_through_many_leaders():
         driver.advance_time(2)
         driver.sweep_nodes()
     assert is_unread(driver, lost_id)
+
+
+def test_only_the_ranges_of_later_leaders_are_dropped():
+    clock_id, epoch_start = 10**11, 1 << EPOCH_SHIFT
+    unread = add_skipped_attempts(None, 1, clock_id - 500)  # The report of one surviving disk.
+    unread = add_skipped_attempts(unread, clock_id - 499, clock_id)  # The founding leader's first attempt.
+    unread = add_skipped_attempts(unread, clock_id + 5, clock_id + 5, frozenset({"disk"}))  # An open ingest.
+    unread = add_skipped_attempts(unread, epoch_start - 100, epoch_start)  # A recovery.
+    for index in range(1, MAX_SKIPPED_RANGE_COUNT + 3):
+        unread = add_skipped_attempts(unread, epoch_start + 100 * index, epoch_start + 100 * index + 50)
+    assert drop_old_ranges(unread).skipped == (*unread.skipped[:4], *unread.skipped[-MAX_SKIPPED_RANGE_COUNT:])

@@ -3,6 +3,8 @@
 import itertools
 from contextlib import suppress
 
+import pytest
+
 from expunge.errors import UnavailableError
 from expunge.storage.bucket.s3_client import create_store
 from expunge.storage.bucket.s3_listing import list_directory_async
@@ -42,3 +44,18 @@ async def test_directory_with_a_later_sibling_takes_one_request(mock_s3):
     mock_s3.intercept_request = requests.append
     assert await list_directory_async(create_store(mock_s3.config, ""), "a/claims") == ["1"]
     assert len(requests) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/s3-short-page-hides-directory.md")
+async def test_short_page_hides_no_directory_from_read_only_credentials(mock_s3, monkeypatch):
+    def fail_request(request):
+        if request.command != "GET":
+            return 403, "AccessDenied"
+        is_first_ancestor_page = "delimiter" in request.query and "continuation-token" not in request.query
+        return None if is_first_ancestor_page else (200, "InternalError")
+
+    monkeypatch.setattr(mock_s3_module, "PAGE_SIZE", 1)
+    mock_s3.objects = {"expunge/a/entry": b"", "expunge/b/entry": b""}
+    mock_s3.intercept_request = fail_request
+    with suppress(UnavailableError):
+        assert await list_directory_async(create_store(mock_s3.config, ""), "b") == ["entry"]

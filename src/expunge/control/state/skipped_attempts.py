@@ -15,8 +15,10 @@ from msgspec.structs import replace
 from expunge.formats import EPOCH_SHIFT
 from expunge.protocol import SkippedAttempts, UnreadData
 
-# Each sweep view lists the ranges, so older ones are dropped once no disk holds an object of theirs.
+# Each sweep view lists the ranges, so older ones are dropped once no known disk holds an object of theirs.
 MAX_SKIPPED_RANGE_COUNT = 32
+# A founding leader skips more ids than this, as does the first leader of an epoch. Others need 50 days of the clock.
+_MIN_PERMANENT_ID_COUNT = 1 << 32
 # From this Unix time on and at this rate, the ids below the limit last until the year 2054.
 CLOCK_START_SECONDS = 1_700_000_000
 _CLOCK_IDS_PER_SECOND = 1000
@@ -34,6 +36,30 @@ def add_skipped_attempts(
     unread = unread or UnreadData(0, frozenset(), frozenset())
     skipped = SkippedAttempts(first_attempt_id, last_attempt_id, read_disk_ids, committed_keys, has_unread_archive)
     return replace(unread, skipped=(*unread.skipped, skipped))
+
+
+def drop_old_ranges(unread: UnreadData) -> UnreadData:
+    """Keep the ranges that may have a lost history, whose disks the state does not know, and the newest others."""
+    groups: list[list[SkippedAttempts]] = []
+    for item in unread.skipped:
+        # A store's report splits what a leader skips before its first attempt into adjacent ranges.
+        if groups and groups[-1][-1].last_attempt_id + 1 == item.first_attempt_id:
+            groups[-1].append(item)
+        else:
+            groups.append([item])
+    droppable_ranges = [
+        item
+        for group in groups
+        if group[-1].last_attempt_id - group[0].first_attempt_id < _MIN_PERMANENT_ID_COUNT
+        for item in group
+        if not (is_skipped_by_recovery(item) or _is_open_ingest(item))
+    ]
+    dropped_ranges = set(droppable_ranges[:-MAX_SKIPPED_RANGE_COUNT])
+    return replace(unread, skipped=tuple(item for item in unread.skipped if item not in dropped_ranges))
+
+
+def _is_open_ingest(skipped: SkippedAttempts) -> bool:
+    return skipped.first_attempt_id == skipped.last_attempt_id and bool(skipped.read_disk_ids)
 
 
 def is_skipped_by_recovery(skipped: SkippedAttempts) -> bool:
