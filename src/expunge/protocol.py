@@ -577,7 +577,7 @@ class ErasureChanges(Message, frozen=True):
     nodes: list[PlacedNode]
     worker_predictor_urls: tuple[str, ...]
     catalog: Catalog
-    # The nodes that are no members any more, and whose predictors still poll the leader.
+    # The nodes that are no members any more, and whose predictors have polled the leader recently.
     running_removed_names: tuple[str, ...] = ()
 
 

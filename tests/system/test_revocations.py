@@ -43,4 +43,10 @@ def test_wait_secrets_names_a_removed_node_that_still_serves(start_cluster):
     cluster.signal_processes(signal.SIGSTOP, node="node-3")
     time.sleep(2 * PREDICTOR_TIMEOUT_SECONDS)
     assert "node-3: it was removed" in run_expunge("wait-secrets", *arguments).stderr
+    for role in ("controller", "gateway"):
+        assert cluster.signal_processes(signal.SIGKILL, role=role)
+    with cluster.create_client() as client:
+        client.erase(["u0"])
+    result = run_expunge("wait-secrets", *arguments)
+    assert result.returncode and "node-3: it was removed" in result.stderr
     cluster.signal_processes(signal.SIGCONT, node="node-3")

@@ -26,6 +26,7 @@ from expunge.control.ingest import IngestTracker, OpenIngestAttempt
 from expunge.control.loading import LoadedState, load_state
 from expunge.control.nodes.drain import check_drain
 from expunge.control.nodes.membership import Membership
+from expunge.control.nodes.removed_nodes import RemovedNodeTracker
 from expunge.control.nodes.replaced_volumes import ReplacedVolumeTracker
 from expunge.control.nodes.seat_disks import SeatDiskTracker
 from expunge.control.nodes.trainers import TrainerPool
@@ -108,6 +109,7 @@ class ControlMachine:
         self.membership = Membership(self.write_batch, stored, config.cluster, now)
         self.membership.apply_catalog(self.shards.catalog)
         self.seat_disks = SeatDiskTracker(self.write_batch, stored, self.membership, self.grantors)
+        self.removed_nodes = RemovedNodeTracker(self.write_batch, stored, self.membership, self.predictors, now)
         self.replaced_volumes = ReplacedVolumeTracker(self.write_batch, stored, self.membership)
         self.purge = PurgeTracker(self.membership, leader_term)
         self.unread_data = next(load_values(stored, UNREAD_DATA_KEY, protocol.UnreadData), None)
@@ -507,6 +509,7 @@ class ControlMachine:
         self.trainers.reconcile_trainers(self.now)
         self.adopter.end_expired_period(self.now)
         self.predictors.remove_timed_out_predictors(self.now)
+        self.removed_nodes.update_names(self.shards.catalog.cluster_version, self.now)
         self._handle_unreadable_models()
         self.ingest.close_expired_attempts(self.now)
         self.ensembles.reconcile_ensembles(self.unix_time)

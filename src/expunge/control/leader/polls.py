@@ -184,8 +184,7 @@ def _answer_gateway(
         return None
     cursor, nodes = machine.erasures.get_feed_cursor(), machine.membership.list_changed_nodes(request.nodes_digest)
     worker_urls = machine.predictors.list_worker_urls()
-    predictors = machine.predictors.list_predictors() if machine.membership.count_removed_nodes() else ()
-    removed_names = tuple(filter(machine.membership.is_removed, {item.poll.node_name for item in predictors}))
+    removed_names = machine.removed_nodes.list_running_names()
     return protocol.ErasureChanges(
         machine.leader_term, cursor, statuses, nodes, worker_urls, machine.shards.catalog, removed_names
     )

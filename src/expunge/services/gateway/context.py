@@ -25,8 +25,7 @@ class GatewayContext:
         # The members, as the leader last reported them.
         self.nodes = list(settings.config.cluster.nodes)
         self.worker_predictor_urls: tuple[str, ...] = ()
-        # By the name of a removed node, when the leader last reported that it still runs.
-        self.removed_node_times: dict[str, float] = {}
+        self.running_removed_names: tuple[str, ...] = ()
         # The layout in the cluster's identity. It has the id types and the input, and gives the ledger's shard indexes.
         self.ensemble = replace(
             settings.config.get_specification().ensemble, user_id_pattern=settings.config.ensemble.user_id_pattern

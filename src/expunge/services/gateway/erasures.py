@@ -126,7 +126,7 @@ class ErasureService:
                 self._context.nodes = [node.get_config() for node in changes.nodes] or self._context.nodes
                 self._context.catalog = changes.catalog
                 self._context.worker_predictor_urls = changes.worker_predictor_urls
-                self._context.removed_node_times |= dict.fromkeys(changes.running_removed_names, time.monotonic())
+                self._context.running_removed_names = changes.running_removed_names
                 has_missed_changes |= changes.statuses is None
                 self._publish_statuses(changes.statuses or ())
                 if has_missed_changes:

@@ -1,19 +1,15 @@
 """The route that tells an operator whether every node has loaded a new secrets file."""
 
-import time
-
 from starlette.requests import Request
 from starlette.responses import Response
 
 from expunge.api import NodeSecrets, SecretsReport
+from expunge.control.nodes.removed_nodes import REMOVED_NODE_TIMEOUT_SECONDS
 from expunge.services.gateway.context import GatewayContext
 from expunge.services.gateway.http import Endpoint, create_json_response
 from expunge.services.openapi import Contract
 from expunge.services.secrets_state import STATE_TIMEOUT_SECONDS, GetSecretsState
 from expunge.transport.secrets_file import create_internal_pool
-
-# A removed node that has been silent for a shorter time may only be paused.
-REMOVED_NODE_TIMEOUT_SECONDS = 60
 
 
 class SecretsRoutes:
@@ -38,8 +34,5 @@ class SecretsRoutes:
         reason = (
             f"it was removed from the cluster, and has served in the last {REMOVED_NODE_TIMEOUT_SECONDS} s; stop it"
         )
-        min_time, member_names = time.monotonic() - REMOVED_NODE_TIMEOUT_SECONDS, {node.name for node in nodes}
-        for name, report_time in self._context.removed_node_times.items():
-            if report_time > min_time and name not in member_names:
-                items.append(NodeSecrets(name, None, reason))
+        items += (NodeSecrets(name, None, reason) for name in self._context.running_removed_names)
         return create_json_response(SecretsReport(settings.cluster_id, items))
