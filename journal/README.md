@@ -256,7 +256,6 @@ before the split into subpackages.
 - [One input can restart a plug-in on every predictor](bugs/serving-fatal-input-restarts-plug-in.md)
 - [An authority expires without a warning, and a new certificate warns at once](bugs/tls-misjudges-expiry.md)
 - [A node accepts TLS files that it or its clients cannot use](bugs/tls-accepts-unusable-files.md)
-- [A surviving disk that starts after 32 further leaders loses its records](bugs/sweep-forgets-old-attempt-ranges.md)
 - [A build or checkpoints take the disk reserve, and a full bucket is never swept](bugs/store-full-space-stops-purges.md)
 - [`lost+found` keeps a store from starting](bugs/store-fails-on-lost-and-found.md)
 - [After a few short jobs, the status underestimates a slow wave](bugs/status-underestimates-slow-wave.md)
@@ -264,18 +263,17 @@ before the split into subpackages.
 - [One worker's bad link holds back erasures, and drops healthy shards](bugs/serving-workers-outvote-nodes.md)
 - [In an outage of the bucket, one erasure stops all predictions](bugs/serving-fence-needs-bucket.md)
 - [A short page and error documents hide a directory of a bucket](bugs/s3-short-page-hides-directory.md)
-- [A restore revives erased users while `archive_pointer_missing` lasts](bugs/restore-misses-archive-without-pointer.md)
 - [A plug-in's undeclared file changes, and one version gives two scores](bugs/plug-in-undeclared-file-changes-scores.md)
 - [One new machine beside an unmounted archive founds its cluster again](bugs/new-machine-misses-unmounted-archive.md)
 - [Exports, large ingests, gRPC calls and waves take gigabytes without a refusal](bugs/memory-has-no-bound.md)
 - [A running leader does not notice another writer in its archive](bugs/leader-misses-second-archive-writer.md)
+- [After hundreds of medium lists, each leader stalls and is deposed](bugs/leader-stalls-on-purged-lists.md)
 - [The health raises four false alarms](bugs/health-raises-false-alarms.md)
 - [Ledgers that cannot write are `healthy`](bugs/health-misses-unwritable-ledger.md)
 - [A cut link between two followers is `healthy`, and the leader's node may stop](bugs/health-misses-link-between-followers.md)
 - [gRPC clients never repeat a refusal, and some statuses mislead clients](bugs/grpc-refusals-are-not-retried.md)
 - [Concurrent exports deadlock a gateway, and abandoned receipts stall it](bugs/gateway-exports-deadlock-executor.md)
 - [Erased data outlives the purge in replicas, dead letters and backups](bugs/erased-data-outlives-purge-elsewhere.md)
-- [A clone's trial erasures reach its running original](bugs/clone-starts-beside-running-original.md)
 - [The correction of a record that is numbered 0 is refused](bugs/ingest-refuses-correction-of-record-0.md)
 - [An unreadable segment of an unpromoted ensemble blocks purges](bugs/jobs-unreadable-unpromoted-shard.md)
 - [A paused original's late write of several entries stops its replacement's next start](bugs/identity-late-entries-fork-the-archive.md)
@@ -875,3 +873,7 @@ No program can decide these cases. Each entry has the argument.
 - [A plug-in with its own option `base` never gets a leader](bugs/plug-in-with-base-option-never-leads.md)
 - [A founding plug-in that fails its background checks is still served](bugs/models-nonconforming-founder-is-served.md)
 - [An item's result quotes an unknown key](bugs/item-result-quotes-unknown-key.md)
+- [A running leader does not notice another writer in its archive](bugs/leader-misses-second-archive-writer.md)
+- [A clone's trial erasures reach its running original](bugs/clone-starts-beside-running-original.md)
+- [A restore revives erased users while `archive_pointer_missing` lasts](bugs/restore-misses-archive-without-pointer.md)
+- [A surviving disk that starts after 32 further leaders loses its records](bugs/sweep-forgets-old-attempt-ranges.md)

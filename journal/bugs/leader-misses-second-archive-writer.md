@@ -1,6 +1,6 @@
 # A running leader does not notice another writer in its archive
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -12,14 +12,24 @@ Two quorums of one incarnation wrote one archive. Both were `healthy`, and each 
 
 ## Cause
 
-`ArchiveSession` compares the archive's position with its own only when it opens the archive. Later it lists only the claims.
+`ArchiveSession` compared the archive's position with its own only when it opened the archive. Later it listed only the claims.
 
-## Proposed fix
+## Fix
 
-Read the position in a periodic check, and raise `RollbackSuspectedError` if it is ahead. That costs further listings.
+Every 10 s the leader reads the stored position. If that is forked, or above every command of its term, it confirms that it still leads, and repeats the start-up checks, which apply
+the other writer's erasures. Without the confirmation, a deposed leader would take its successor for a second writer, and need the archive at its next election.
 
-No fix was attempted, for lack of time.
+Each writer can serve the other's erased users until its next check. Two that keep running recover in turn, and report `recovery_unaccepted`.
+
+## Rejected options
+
+A check in each write would delay every acknowledgment, and the other writer would still serve the user until it writes itself.
+
+## Cost
+
+About 30 more listings a minute, for which no acknowledgment waits. A clone that gets past [its own check](clone-starts-beside-running-original.md) now erases users in its original at once, and not at the original's next start.
 
 ## Tests
 
-- `tests/identity/test_undetected_histories.py::test_leader_stops_writing_an_archive_that_has_another_writer`
+- `tests/system/test_clones.py::test_running_leader_applies_the_erasures_of_a_second_writer`
+- `tests/identity/test_other_histories.py::test_leader_notices_another_writer`

@@ -1,6 +1,6 @@
 # A restore revives erased users while `archive_pointer_missing` lasts
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -12,14 +12,21 @@ The archive is moved while the old one is unmounted, and a user is then erased. 
 
 ## Cause
 
-Only the pointer leads from the old archive to the new one, and acknowledgments do not wait for it.
+Only the pointer leads from the old archive to the new one, and acknowledgments did not wait for it.
 
-## Proposed fix
+## Fix
 
-Hold acknowledgments while the pointer is missing. Any move away from a failed archive would then stop them until a start with `--skip-archive-check`.
+The ledger's record of the archive has the flag `awaits_pointer`, from a move until every earlier archive has its pointer, or a start with `--skip-archive-check` has declared it deleted.
+Meanwhile erasures are enforced and retrained, and stay `queued`. An acknowledgment only reads the flag from memory.
 
-Only the health problem was built.
+A move under 0.8.0 sets no flag, and has only the health problem. That release retried the pointer silently for ever, so an upgrade would otherwise stop the acknowledgments of
+every cluster that has once deleted its old archive.
+
+## Cost
+
+After a move away from a lost archive, or from a bucket whose keys the new setting lacks, acknowledgments and purges resume only with the restart that has `--skip-archive-check`.
 
 ## Tests
 
-- `tests/identity/test_undetected_histories.py::test_restore_applies_the_erasures_after_a_move_without_a_pointer`
+- `tests/identity/test_other_histories.py::test_no_erasure_is_acknowledged_until_a_restore_from_before_the_move_finds_it`
+- `tests/system/test_storage_identity_gaps.py::test_retired_alias_of_the_endpoint_does_not_advise_deleting_the_archive`

@@ -85,6 +85,8 @@ class ArchiveClient:
         self.incarnation = Incarnation()
         # By location, why the last attempt to write a pointer into an earlier archive failed.
         self.pointer_errors: dict[str, str] = {}
+        # Whether the last record that was read awaits a pointer, or names another archive than the configured one.
+        self.has_unfinished_move = False
 
     async def read_record(self) -> ArchiveRecord | None:
         """Return the ledger's record of this cluster's identity, and of the archive that it last wrote."""
@@ -97,6 +99,8 @@ class ArchiveClient:
         record = msgpack.decode(items[0].value, type=ArchiveRecord)
         if record.cluster_id == self.settings.cluster_id:
             self.incarnation = max(self.incarnation, record.incarnation)
+        is_moved = record.is_written() and not is_same_location(record, self.configured_record)
+        self.has_unfinished_move = is_moved or record.awaits_pointer
         return record, items[0].rank
 
     async def write_record(self, record: ArchiveRecord, previous_rank: int | None = None) -> None:
@@ -204,7 +208,9 @@ class ArchiveClient:
             pending = [replace(item, marker="", old_owner=None) for item in pending]
         if has_returned:
             await archive.write_successor(record)
-        record = replace(record, predecessors=tuple(pending))
+        is_tracked_move = previous is not None and (previous.awaits_pointer or not is_same_location(previous, record))
+        awaits_pointer = is_tracked_move and bool(self.pointer_errors)
+        record = replace(record, predecessors=tuple(pending), awaits_pointer=awaits_pointer)
         if record != previous:
             await self.write_record(record, rank)
         return record
@@ -235,12 +241,30 @@ class ArchiveSession:
         self.archive: LedgerArchive | None = None
         self.record = client.configured_record
         self._check_time = -math.inf
+        # The highest that a command has had. Those of the term's first append cover all writes of earlier leaders.
+        self._max_sequence = self._max_version = 0
+
+    def is_pointer_awaited(self) -> bool:
+        """Return whether a restore from before a move of the archive could miss what this archive has."""
+        return self.record.awaits_pointer if self.record.marker else self.client.has_unfinished_move
+
+    async def describe_other_writer(self, archive: LedgerArchive) -> str | None:
+        """Return None unless `archive`, which this session has opened, has a position that no command has had."""
+        head, version = await archive.read_position()
+        is_forked = head.sequence == archive.head.sequence and head != archive.head
+        if is_forked or head.sequence > self._max_sequence or version > self._max_version:
+            return f"another leader writes the ledger archive: {version=}, {head.sequence=}"
+        return None
 
     async def execute_command(self, command: events.ArchiveCommand) -> events.Event:
         """Return the event that reports the result of `command`, or end the term.
 
         Raises RollbackSuspectedError or ClusterReplacedError.
         """
+        if isinstance(command, events.AppendToArchive):
+            self._max_sequence = max(self._max_sequence, command.head.sequence)
+        if isinstance(command, events.AppendToArchive | events.WriteArchiveVersion):
+            self._max_version = max(self._max_version, command.version)
         try:
             if self.archive and asyncio.get_running_loop().time() > self._check_time + 2 * CHECK_INTERVAL_SECONDS:
                 await self._check_claims(self.archive)  # After a pause, a write would fork the replacement's chain.

@@ -1,7 +1,7 @@
 """Checks the ledger archive like a replica: that every member sees it, and that it holds all that the ledger does.
 
 An acknowledgment needs only the members' last answers. A bucket charges for each request, so an idle cluster makes
-about two a second (journal/decisions/archive-checks.md).
+about three a second (journal/decisions/archive-checks.md).
 """
 
 import asyncio
@@ -9,7 +9,7 @@ import contextlib
 import logging
 import math
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Awaitable, Callable, Iterable, Iterator
 from typing import NamedTuple
 
 from expunge.api import Problem
@@ -18,7 +18,8 @@ from expunge.control.status.health import create_problem
 from expunge.errors import ExpungeError, UnavailableError
 from expunge.formats import ErasureDetails, LedgerHead, Message
 from expunge.protocol import Request
-from expunge.services.controller.archive_client import ArchiveSession
+from expunge.services.controller.archive_client import ArchiveSession, RollbackSuspectedError
+from expunge.storage.archive.challenges import ANSWER_INTERVAL_SECONDS
 from expunge.storage.archive.ledger_archive import (
     SEQUENCES_PER_BLOCK,
     ArchiveRecord,
@@ -37,6 +38,7 @@ from expunge.transport.secrets_file import create_internal_pool
 logger = logging.getLogger(__name__)
 
 CHECK_INTERVAL_SECONDS = 5
+POSITION_CHECK_INTERVAL_SECONDS = 10
 RETRY_INTERVAL_SECONDS = 1
 OPEN_POLL_SECONDS = 0.05
 # Below the shortest `lease_seconds`, for which a change of the quorum waits after it has taken effect.
@@ -181,6 +183,8 @@ class ArchiveMonitor:
                     " back or, if it is retired, start the members once with --skip-archive-check. If it has a separate"
                     " bucket, make that writable, or retire it."
                 )
+            if self._session.is_pointer_awaited():
+                advice += " Acknowledgments and purges wait until then."
             yield create_problem(
                 "archive_pointer_missing",
                 f"No pointer can be written into the previous location of the ledger archive ({error}), so a snapshot"
@@ -196,13 +200,20 @@ class ArchiveMonitor:
             )
 
     def is_archive_shared(self) -> bool:
-        """Return whether another member sees the archive, or none has denied it in time."""
+        """Return whether another member sees the archive, or none has denied it in time.
+
+        Every earlier archive must also lead to this one.
+        """
+        if self._session.is_pointer_awaited():
+            return False
         has_timed_out = time.monotonic() >= self._first_request_time + FIRST_ANSWER_TIMEOUT_SECONDS
         return self.is_archive_verified or (has_timed_out and not self._is_access_denied())
 
-    async def run_checks(self) -> None:
-        """Run until cancelled."""
+    async def run_checks(self, confirm_leadership: Callable[[], Awaitable[None]]) -> None:
+        """Run until cancelled. `confirm_leadership` returns only if no later leader of this cluster has committed."""
         async with asyncio.TaskGroup() as task_group:
+            task_group.create_task(self._watch_position(confirm_leadership))
+            task_group.create_task(self._answer_challenges())
             task_group.create_task(self._complete_move())
             task_group.create_task(self._update_location())
             task_group.create_task(self._verify_members())
@@ -212,6 +223,21 @@ class ArchiveMonitor:
         while self._session.archive is None:
             await asyncio.sleep(OPEN_POLL_SECONDS)
         return self._session.archive
+
+    async def _watch_position(self, confirm_leadership: Callable[[], Awaitable[None]]) -> None:
+        """Raise RollbackSuspectedError at another writer's entries. The start-up checks then apply their erasures."""
+        while True:
+            await asyncio.sleep(POSITION_CHECK_INTERVAL_SECONDS)
+            with contextlib.suppress(UnavailableError):
+                if description := await self._session.describe_other_writer(await self._wait_for_archive()):
+                    await confirm_leadership()
+                    raise RollbackSuspectedError(description)
+
+    async def _answer_challenges(self) -> None:
+        while True:
+            with contextlib.suppress(UnavailableError):
+                await (await self._wait_for_archive()).challenges.answer_challenges()
+            await asyncio.sleep(ANSWER_INTERVAL_SECONDS)
 
     async def _complete_move(self) -> None:
         """Repeat the attempts to leave pointers."""

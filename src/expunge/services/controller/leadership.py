@@ -119,7 +119,7 @@ class Leadership:
             self._start_task(coroutine)
         self._start_task(self._guard.watch_ledger(self._log, lambda: self.leader.machine.header.ledger_head))
         self._start_task(self._quorum_driver.run_steps(self.leader.machine, self._adopt_quorum))
-        self._start_task(self._archive_monitor.run_checks())
+        self._start_task(self._archive_monitor.run_checks(partial(self._run_query, lambda: None, is_linearizable=True)))
         self._start_task(self._resign_when_unreachable())
         self._start_task(self._resign_without_archive())
         self._start_task(self._ledger_monitor.run_probes(self.leader.get_ledger_wait_seconds))

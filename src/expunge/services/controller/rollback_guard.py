@@ -22,6 +22,7 @@ from expunge.recovery.ledger_copies import LedgerCopies
 from expunge.recovery.plan import plan_recovery
 from expunge.services.controller.archive_client import ArchiveClient, RollbackSuspectedError, is_archive_on_chain
 from expunge.services.controller.bucket_move import BucketMoveCheck
+from expunge.services.controller.clone_check import CloneCheck
 from expunge.services.controller.incarnation import claim_archives
 from expunge.services.controller.object_inventory import collect_inventory
 from expunge.services.controller.previous_members import list_unconfirmed_members
@@ -59,6 +60,7 @@ class RollbackGuard:
         self._store = store
         self._ledger = ledger
         self.archive_client = ArchiveClient(settings, ledger)
+        self._clone_check = CloneCheck(self.archive_client)
         self.bucket_move = BucketMoveCheck(settings)
         # The controller clears this once it has seen a leader run.
         self.is_at_rest = True
@@ -81,6 +83,9 @@ class RollbackGuard:
             return position
         # The archives are read before the position is confirmed, so they cannot be ahead merely of an outdated read.
         search = await self._find_archives()
+        if self.is_at_rest:
+            with self._apply_override(), self._report_archive_errors():
+                await self._clone_check.check_original(search, lambda: self._check_position(position))
         has_previous_members = await self._check_previous_members(search)
         with self._report_archive_errors():
             is_search_outdated = await claim_archives(

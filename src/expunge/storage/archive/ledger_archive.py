@@ -4,6 +4,7 @@ One location holds the archives of any number of clusters. Each is the directory
 the tombstone key. `migrations/old_archives.py` finds those of an earlier release. In that directory:
 
     claims/NUMBER_TOKEN                                    see `claims.py`
+    challenges/NONCE, challenges/NONCE_answer              see `challenges.py`
     copies/DIRECTORY_NAME                                  see `json_files.py`
     markers/MARKER                                         empty; identifies this directory or bucket
     settings/id-rules                                      the IdRules of the tombstones, as JSON
@@ -41,6 +42,7 @@ from expunge.format_versions import LEDGER_ARCHIVE_FORMAT
 from expunge.formats import ErasureDetails, LedgerHead, Message
 from expunge.identity.claims import Claim, Incarnation
 from expunge.storage.archive.backends import ArchiveFiles, DamagedFileError
+from expunge.storage.archive.challenges import ChallengeDirectory
 from expunge.storage.archive.claims import ClaimDirectory
 from expunge.storage.archive.json_files import read_json, repair_json, write_json
 from expunge.storage.compression import compress_bytes, decompress_bytes, get_original_size
@@ -101,6 +103,8 @@ class ArchiveRecord(Message, frozen=True):
     # None before release 0.8.0.
     cluster_id: str | None = None
     incarnation: Incarnation = Incarnation()
+    # Acknowledgments wait for a pointer in `predecessors`. False after a move under a release before 0.9.0.
+    awaits_pointer: bool = False
 
     def is_written(self) -> bool:
         """Return whether the archive must exist."""
@@ -163,6 +167,7 @@ class LedgerArchive:
         self._files = files
         self.id = directory
         self.claims = ClaimDirectory(files, f"{directory}/claims")
+        self.challenges = ChallengeDirectory(files, f"{directory}/challenges")
         self._watermark_lock = asyncio.Lock()
         self._generation = _FIRST_GENERATION
         self._watermark_names: list[str] = []
@@ -214,6 +219,12 @@ class LedgerArchive:
         self.version = max(versions, default=0)
         self._stored_change_numbers = await self._list_numbers("changes")
         self.change_number = max(self._stored_change_numbers, default=None)
+
+    async def read_position(self) -> tuple[LedgerHead, int]:
+        """Return the stored head and version, whoever has written them. This changes no attribute."""
+        stored = LedgerArchive(self._files, self.id)
+        await stored.load_position()
+        return stored.head, stored.version
 
     # Identity
 

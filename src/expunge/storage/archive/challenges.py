@@ -1,0 +1,50 @@
+"""How a starting cluster finds out whether a leader still runs on its archive.
+
+A clone has the same disks as a rollback of its original, so only an answer of the original tells them apart. The
+starting controller writes the file NONCE, and a running leader answers with NONCE_answer.
+"""
+
+import asyncio
+import contextlib
+import secrets
+from collections.abc import Awaitable, Callable
+
+from expunge.errors import UnavailableError
+from expunge.storage.archive.backends import ArchiveFiles
+
+# A leader lists the challenges at this interval.
+ANSWER_INTERVAL_SECONDS = 3
+ANSWER_TIMEOUT_SECONDS = 7
+_POLL_SECONDS = 0.25
+_ANSWER_SUFFIX = "_answer"
+
+
+class ChallengeDirectory:
+    """Every method raises UnavailableError if `files` is unreachable."""
+
+    def __init__(self, files: ArchiveFiles, directory: str) -> None:
+        self._files = files
+        self._directory = directory
+
+    async def send_challenge(self, check_election: Callable[[], Awaitable[None]]) -> bool:
+        """Return whether a leader has answered. `check_election` raises once the caller's own cluster has one."""
+        nonce, loop = secrets.token_hex(16), asyncio.get_running_loop()
+        await self._files.write_file(key := f"{self._directory}/{nonce}", b"")
+        deadline = loop.time() + ANSWER_TIMEOUT_SECONDS
+        try:
+            while True:
+                is_expired = loop.time() >= deadline
+                is_answered = nonce + _ANSWER_SUFFIX in await self._files.list_names(self._directory)
+                await check_election()
+                if is_answered or is_expired:
+                    return is_answered
+                await asyncio.sleep(_POLL_SECONDS)
+        finally:
+            with contextlib.suppress(UnavailableError):  # A bucket's policy may forbid deletions.
+                await self._files.delete_files([key, key + _ANSWER_SUFFIX])
+
+    async def answer_challenges(self) -> None:
+        names = set(await self._files.list_names(self._directory))
+        for name in names:
+            if not name.endswith(_ANSWER_SUFFIX) and name + _ANSWER_SUFFIX not in names:
+                await self._files.write_file(f"{self._directory}/{name}{_ANSWER_SUFFIX}", b"")

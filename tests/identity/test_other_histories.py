@@ -1,0 +1,66 @@
+"""What a leader's session knows of an earlier archive without a pointer, and of another writer in its own."""
+
+import pytest
+from msgspec.structs import replace
+
+from expunge.control import events
+from expunge.formats import EPOCH_SHIFT, LedgerHead
+from expunge.services.controller.archive_client import ArchiveSession
+from expunge.services.controller.archive_monitor import ArchiveMonitor
+from tests.identity.test_starts import start_with_erasure
+from tests.support import identities
+from tests.support.identities import Disks
+
+
+async def open_session(disks, version=1):
+    session = ArchiveSession(disks.client)
+    event = await session.execute_command(events.AppendToArchive(LedgerHead(), version, []))
+    assert isinstance(event, events.ArchiveUpdated)
+    return session
+
+
+def permits_acknowledgments(session):
+    monitor = ArchiveMonitor(session)
+    monitor.is_archive_verified = True
+    return monitor.is_archive_shared()
+
+
+async def move_from_unmounted_archive(original, tmp_path):
+    (tmp_path / "archive").rename(tmp_path / "unmounted")
+    moved = original.take_snapshot(identities.create_settings(str(tmp_path / "new"), "abc"))
+    await moved.client.read_record()
+    assert not permits_acknowledgments(ArchiveSession(moved.client))
+    return moved
+
+
+async def test_no_erasure_is_acknowledged_until_a_restore_from_before_the_move_finds_it(create_settings, tmp_path):
+    original = await start_with_erasure(create_settings("abc"), "before")
+    backup, moved = original.take_snapshot(), await move_from_unmounted_archive(original, tmp_path)
+    assert not permits_acknowledgments(await open_session(moved))
+    session = await open_session(next_leader := moved.take_snapshot())
+    assert not permits_acknowledgments(session)
+    next_leader.archive = session.archive
+    await next_leader.erase_user("after")
+    (tmp_path / "unmounted").rename(tmp_path / "archive")
+    await ArchiveMonitor(session)._record_archive(session.archive)
+    assert permits_acknowledgments(session)
+    copy = Disks(create_settings("xyz", cluster_id="test"))
+    assert await copy.restore_backup(backup, "copy") == {"before", "after"}
+
+
+async def test_upgrade_after_a_move_without_a_pointer_stops_no_acknowledgment(create_settings, tmp_path):
+    moved = await move_from_unmounted_archive(await start_with_erasure(create_settings("abc")), tmp_path)
+    record = (await open_session(moved)).record
+    await moved.client.write_record(replace(record, awaits_pointer=False))
+    session = await open_session(moved)
+    assert moved.client.pointer_errors and permits_acknowledgments(session)
+
+
+@pytest.mark.parametrize("write", ["version", "entry"])
+async def test_leader_notices_another_writer(create_settings, write):
+    await (disks := Disks(create_settings("abc"))).start_cluster()
+    session = await open_session(disks)
+    await session.execute_command(events.WriteArchiveVersion(2))
+    assert await session.describe_other_writer(session.archive) is None
+    await (disks.erase_user("other writer") if write == "entry" else disks.archive.write_watermark(1 << EPOCH_SHIFT))
+    assert "another leader" in await session.describe_other_writer(session.archive)
