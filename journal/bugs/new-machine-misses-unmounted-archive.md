@@ -14,12 +14,16 @@ A cluster of one machine is lost. Its replacement starts on empty disks while th
 
 The machine has the same files as at a first deployment.
 
-## Proposed fix
+## Partial fix
 
-Require a declaration at every first start. No check can do without one.
+A machine founds no cluster while a mount point at or above the archive's directory is in `/etc/fstab`, and is not mounted. `--skip-archive-check` overrides that.
 
-It was considered and not built, because it breaks every documented first deployment.
+## What remains
+
+A mount by a script or a systemd mount unit, or on a container's host, leaves nothing that the process can read. Its disks, configuration, secrets and archive directory then have the same bytes as
+at a first deployment, which must found the cluster, so no check can decide. A declaration at every first start would, and breaks every documented first deployment.
 
 ## Tests
 
-- `tests/identity/test_undetected_histories.py::test_new_machine_founds_no_cluster_beside_its_unmounted_archive`
+- `tests/identity/test_undetected_histories.py::test_new_machine_founds_no_cluster_below_a_missing_mount_of_its_fstab`
+- `tests/identity/test_undetected_histories.py::test_new_machine_founds_no_cluster_beside_its_unmounted_archive`, which is expected to fail

@@ -5,6 +5,7 @@ from contextlib import suppress
 import pytest
 
 from expunge.errors import UnavailableError
+from expunge.storage.archive import used_directories
 from tests.identity.test_starts import start_with_erasure
 from tests.support.identities import Disks
 
@@ -17,3 +18,16 @@ async def test_new_machine_founds_no_cluster_beside_its_unmounted_archive(create
     monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state-of-new-machine"))
     with suppress(UnavailableError):
         assert await Disks(settings).start_cluster() == {"original"}
+
+
+async def test_new_machine_founds_no_cluster_below_a_missing_mount_of_its_fstab(create_settings, tmp_path, monkeypatch):
+    settings, row = create_settings(tmp_path / "data"), f"server:/export {tmp_path.resolve()} nfs nofail 0 0\n"
+    monkeypatch.setattr(used_directories, "FSTAB_PATH", fstab_path := tmp_path / "fstab")
+    monkeypatch.setattr(used_directories, "MOUNTS_PATH", mounts_path := tmp_path / "mounts")
+    fstab_path.write_text(f"{row}#server:/old {tmp_path.resolve()}/archive nfs\n/dev/sdz /other ext4\n")
+    mounts_path.write_text("")
+    with pytest.raises(UnavailableError, match="is not mounted"):
+        await Disks(settings).start_cluster()
+    assert not list(tmp_path.glob("archive/*"))
+    mounts_path.write_text(row)
+    assert await Disks(settings).start_cluster() == set()

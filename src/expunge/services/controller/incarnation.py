@@ -19,7 +19,11 @@ from expunge.storage.archive.claims import CHECK_PAUSE_SECONDS, READ_TIMEOUT_SEC
 from expunge.storage.archive.ledger_archive import LedgerArchive
 from expunge.storage.archive.location import create_claim, describe_other_location
 from expunge.storage.archive.search import ABSENT_ARCHIVE_MESSAGE, ArchiveSearch, check_default_id, find_archive
-from expunge.storage.archive.used_directories import has_used_archive_directory, record_archive_directory
+from expunge.storage.archive.used_directories import (
+    find_missing_mount,
+    has_used_archive_directory,
+    record_archive_directory,
+)
 from expunge.storage.disk.durability import replace_file
 from expunge.storage.ledger.protocol import create_item
 from expunge.storage.objects.backends import open_prefix_claim
@@ -88,6 +92,8 @@ async def _check_bucket_unused(settings: ProcessSettings) -> None:
 async def _check_directory_unused(client: ArchiveClient) -> None:
     """The record follows the creation of the archive, which another controller of this machine may just have made."""
     settings = client.settings
+    if not settings.skips_archive_check and (mount_point := find_missing_mount(settings)):
+        raise UnavailableError(f"{mount_point} is in /etc/fstab, and is not mounted")
     must_exist = has_used_archive_directory(settings) and not settings.skips_archive_check
     if must_exist and await find_archive(settings, client.configured_record) is None:
         raise UnavailableError(f"{client.configured_record.location}: {ABSENT_ARCHIVE_MESSAGE}")

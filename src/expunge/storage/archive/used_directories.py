@@ -1,10 +1,12 @@
 """This machine's record of the archive directories that a cluster has used. It lies outside the data directory.
 
 An empty mount point looks like the archive of a new cluster, so after the loss of the disks only this tells them apart.
+A new machine has no record, but its `/etc/fstab` may show the missing mount.
 """
 
 import contextlib
 import os
+import re
 from pathlib import Path
 
 from msgspec import msgpack
@@ -12,6 +14,9 @@ from msgspec import msgpack
 from expunge.config import ProcessSettings
 from expunge.data.tombstones.keys import compute_key_fingerprint
 from expunge.storage.objects.interface import compute_digest
+
+FSTAB_PATH = Path("/etc/fstab")
+MOUNTS_PATH = Path("/proc/self/mounts")
 
 
 def get_state_directory() -> Path:
@@ -30,6 +35,25 @@ def record_archive_directory(settings: ProcessSettings) -> None:
 def has_used_archive_directory(settings: ProcessSettings) -> bool:
     path = _find_record_path(settings)
     return path is not None and os.path.exists(path)
+
+
+def find_missing_mount(settings: ProcessSettings) -> Path | None:
+    """Return a mount point at or above the archive's directory that `/etc/fstab` has, and that is not mounted."""
+    if not isinstance(location := settings.config.cluster.ledger_archive, str):
+        return None
+    try:
+        missing_paths = _read_mount_points(FSTAB_PATH) - _read_mount_points(MOUNTS_PATH)
+    except OSError:
+        return None
+    directory = Path(os.path.realpath(location))
+    return next((path for path in (directory, *directory.parents[:-1]) if path in missing_paths), None)
+
+
+def _read_mount_points(table_path: Path) -> set[Path]:
+    """The table has octal escapes for white space. No path is accessed, because a mount may be stalled."""
+    rows = (line.split() for line in table_path.read_text(errors="surrogateescape").splitlines())
+    fields = (row[1] for row in rows if len(row) > 1 and not row[0].startswith("#"))
+    return {Path(re.sub(r"\\([0-7]{3})", lambda match: chr(int(match[1], 8)), field)) for field in fields}
 
 
 def _find_record_path(settings: ProcessSettings) -> Path | None:
