@@ -283,6 +283,7 @@ before the split into subpackages.
 - [Without a leader, a restarted predictor waits if the metadata store lacks the active version](bugs/serving-store-lacks-active-version.md)
 - [A third copy that is still being written makes the health `degraded`](bugs/status-copy-in-flight-degrades.md)
 - [On a slow link, a replaced node's trainers delay its readiness](bugs/store-trainers-delay-catch-up.md)
+- [A restore revives erased users while `archive_pointer_missing` lasts](bugs/restore-misses-archive-without-pointer.md)
 
 ## Stated limits
 
@@ -875,5 +876,7 @@ No program can decide these cases. Each entry has the argument.
 - [An item's result quotes an unknown key](bugs/item-result-quotes-unknown-key.md)
 - [A running leader does not notice another writer in its archive](bugs/leader-misses-second-archive-writer.md)
 - [A clone's trial erasures reach its running original](bugs/clone-starts-beside-running-original.md)
-- [A restore revives erased users while `archive_pointer_missing` lasts](bugs/restore-misses-archive-without-pointer.md)
 - [A surviving disk that starts after 32 further leaders loses its records](bugs/sweep-forgets-old-attempt-ranges.md)
+- [`restore --replace` misses a member that joined during an outage of the archive](bugs/replacement-misses-later-member.md)
+- [After a restore or an upgrade, a replaced machine counts as its successor](bugs/unrecorded-seat-keeps-its-generation.md)
+- [`wait-secrets` forgets a paused, drained node when the gateway restarts](bugs/wait-secrets-forgets-paused-node.md)

@@ -1,6 +1,6 @@
 # A restore revives erased users while `archive_pointer_missing` lasts
 
-Status: fixed.
+Status: open.
 
 ## Found by
 
@@ -16,10 +16,15 @@ Only the pointer leads from the old archive to the new one, and acknowledgments 
 
 ## Fix
 
-The ledger's record of the archive has the flag `awaits_pointer`, from a move until every earlier archive has its pointer, or a start with `--skip-archive-check` has declared it deleted.
+The ledger's record of the archive has the flag `awaits_pointer`, from a move to a new archive until every earlier archive has its pointer, or a start with `--skip-archive-check` has declared it deleted.
 Meanwhile erasures are enforced and retrained, and stay `queued`. An acknowledgment only reads the flag from memory.
 
-A move under 0.8.0 sets no flag, and has only the health problem. That release retried the pointer silently for ever, so an upgrade would otherwise stop the acknowledgments of
+## What remains
+
+A move to a copy of the archive's files sets no flag. With the old location unmounted, the leader cannot tell that from a renamed directory or a second name of one endpoint, which are safe.
+A first version held the acknowledgments there too. The tests of both safe cases then failed, because they had no acknowledgment until a start with `--skip-archive-check`.
+
+A move under 0.8.0 sets no flag either, and has only the health problem. That release retried the pointer silently for ever, so an upgrade would otherwise stop the acknowledgments of
 every cluster that has once deleted its old archive.
 
 ## Cost
@@ -29,4 +34,4 @@ After a move away from a lost archive, or from a bucket whose keys the new setti
 ## Tests
 
 - `tests/identity/test_other_histories.py::test_no_erasure_is_acknowledged_until_a_restore_from_before_the_move_finds_it`
-- `tests/system/test_storage_identity_gaps.py::test_retired_alias_of_the_endpoint_does_not_advise_deleting_the_archive`
+- `tests/identity/test_undetected_histories.py::test_no_erasure_is_acknowledged_in_the_copy_of_an_archive_without_a_pointer`, which is expected to fail

@@ -1,11 +1,13 @@
-"""A start that misses another history of its cluster."""
+"""Starts and restores that miss another history of their cluster."""
 
+import shutil
 from contextlib import suppress
 
 import pytest
 
 from expunge.errors import UnavailableError
 from expunge.storage.archive import used_directories
+from tests.identity.test_other_histories import move_from_unmounted_archive, open_session, permits_acknowledgments
 from tests.identity.test_starts import start_with_erasure
 from tests.support.identities import Disks
 
@@ -31,3 +33,10 @@ async def test_new_machine_founds_no_cluster_below_a_missing_mount_of_its_fstab(
     assert not list(tmp_path.glob("archive/*"))
     mounts_path.write_text(row)
     assert await Disks(settings).start_cluster() == set()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/restore-misses-archive-without-pointer.md")
+async def test_no_erasure_is_acknowledged_in_the_copy_of_an_archive_without_a_pointer(create_settings, tmp_path):
+    await (original := Disks(create_settings("abc"))).start_cluster()
+    shutil.copytree(tmp_path / "archive", tmp_path / "new")
+    assert not permits_acknowledgments(await open_session(await move_from_unmounted_archive(original, tmp_path)))

@@ -1,7 +1,6 @@
 """Starts at which a cluster mistakes an archive or a disk for another one."""
 
 import shutil
-import time
 
 import pytest
 from msgspec.structs import replace
@@ -84,16 +83,11 @@ def test_retired_alias_of_the_endpoint_does_not_advise_deleting_the_archive(star
     )
     cluster.config_text = create_bucket_config(mock_s3.config.endpoint)
     cluster.start()
-    wait_until(lambda: "archive_pointer_missing" in list_problem_codes(cluster))
+    purge_user_without_records(cluster, "u1")
     with cluster.create_client() as client:
-        erasure_id = client.erase(["u1"], wait="queued").id
-        time.sleep(3)
-        assert client.get_erasure(erasure_id).state == "queued"
         assert not [problem for problem in client.get_status().problems if "Otherwise delete it" in problem.message]
         (message,) = (item.message for item in client.get_status().problems if item.code == "archive_pointer_missing")
         assert "at http://localhost:" in message and "delete nothing" in message
-        mock_s3.intercept_request = lambda request: None
-        wait_until(lambda: client.get_erasure(erasure_id).state == "purged")
 
 
 def test_unreadable_alias_of_the_endpoint_needs_the_flag_for_one_start(start_cluster, mock_s3):

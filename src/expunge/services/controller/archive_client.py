@@ -186,6 +186,8 @@ class ArchiveClient:
         # Empty disks are judged by this location, so it follows the changes of the quorum.
         await archive.claims.write_claim(create_claim(self.settings, record.incarnation))
         is_marked = previous and previous.marker and await archive.has_marker(previous.marker)
+        # An archive with the previous marker may be the previous one, renamed, so that no pointer can ever be written.
+        is_new_move = previous and previous.marker and not is_marked and not is_same_location(previous, record)
         # A new marker tells a copy of the bucket at another endpoint from the bucket that it was copied from.
         if previous and previous.location == record.location and not is_same_location(previous, record):
             is_marked = False
@@ -208,8 +210,7 @@ class ArchiveClient:
             pending = [replace(item, marker="", old_owner=None) for item in pending]
         if has_returned:
             await archive.write_successor(record)
-        is_tracked_move = previous is not None and (previous.awaits_pointer or not is_same_location(previous, record))
-        awaits_pointer = is_tracked_move and bool(self.pointer_errors)
+        awaits_pointer = bool(self.pointer_errors and previous and (is_new_move or previous.awaits_pointer))
         record = replace(record, predecessors=tuple(pending), awaits_pointer=awaits_pointer)
         if record != previous:
             await self.write_record(record, rank)
