@@ -49,7 +49,8 @@ LOG_START_KEY = "control/log/"
 LOG_END_KEY = "control/log0"
 SERVING_KEY_RANGE = ("serving/", "serving0")
 MAX_PART_BYTES = 512 * 1024
-MIN_COMPRESSED_BYTES = 128 * 1024
+# The records of a wave's ten requests at 4,096 shards have 83 kB, and nearly equal lists of shards.
+MIN_COMPRESSED_BYTES = 64 * 1024
 # A bound on a transaction's keys, position and checksum.
 TRANSACTION_OVERHEAD_BYTES = 8 * 1024
 # A compaction starts when the log exceeds this size plus MAX_LOG_STATE_RATIO times the state.
