@@ -18,6 +18,7 @@ three writes to etcd, and a few milliseconds of encoding. Everything else is byt
 | A part as columns | Encoding takes 23 ms in place of 6, and saves a third of the compressed results |
 
 Keys for single results stay readable, and cluster version 1 and a recovery write them. So `finalize-upgrade` converts nothing, and an erasure may have keys of both kinds.
+One run on three real nodes started three lists under 0.8.0, changed the release at a quarter of the wave, finalized at a third, and killed the leader at two thirds. Each receipt had its 600 records.
 
 **Wrong guess:** that fewer keys are fewer bytes. The commit grew from 2.1 to 2.8 MB, because the ten copies of a model's digest were no longer adjacent, and zstd's level 1 misses them at a distance of 360 kB.
 Level 3 finds them in the same time. It also halves the wave's record in the archive, which always had that order.
