@@ -7,10 +7,11 @@ from collections import Counter, deque
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from itertools import chain
+from operator import attrgetter
 
 from expunge.catalog import EnsembleDefinition, SlotResources
 from expunge.config import NodeConfig
-from expunge.control.nodes.attempt_index import AttemptIndex, list_earlier_attempts
+from expunge.control.nodes.attempt_index import AttemptIndex
 from expunge.control.nodes.slow_nodes import JobOutcomes, is_overdue
 from expunge.control.replicas import get_layout, rank_nodes
 from expunge.control.scheduler import MAX_SHORT_JOB_SECONDS, get_late_job_seconds, is_bound_by_reads
@@ -26,6 +27,7 @@ UNRESPONSIVE_SECONDS = 1
 # A trainer whose job failed is chosen last for this long. One that fails every job is otherwise always free.
 FAILURE_PENALTY_SECONDS = 10
 DURATION_SAMPLE_COUNT = 63
+_get_attempt_id = attrgetter("attempt_id")
 
 
 class SlotKind(enum.IntEnum):
@@ -65,6 +67,16 @@ class Trainer:
 
     def list_jobs(self) -> list[Job]:
         return [*self.ending_jobs.values(), *self.slots.values()]
+
+    def has_job(self, job: Job) -> bool:
+        return job.attempt_id in self.ending_jobs or self.slots.get(JOB_SLOT_KINDS[job.kind]) is job
+
+    def is_assignment_known(self, known_attempt_ids: list[int]) -> bool:
+        """Return whether a poll with `known_attempt_ids` has nothing to start or to cancel."""
+        running_ids = set(known_attempt_ids) - self.finished_attempt_ids
+        if len(running_ids) != len(self.ending_jobs) + len(self.slots) or not running_ids.issuperset(self.ending_jobs):
+            return False
+        return running_ids.issuperset(map(_get_attempt_id, self.slots.values()))
 
 
 def _count_slot(counts: Counter[tuple[SlotResources, bool]], trainer: Trainer, change: int) -> None:
@@ -511,7 +523,11 @@ class TrainerPool:
     def list_late_attempts(self, now: float) -> list[tuple[Attempt, Shard]]:
         """Return the short train jobs that would be late if they were expected to take the median duration."""
         start_time = now - get_late_job_seconds(self.compute_median_job_seconds())
-        return list_earlier_attempts(self.attempts.short_train_jobs, start_time)
+        return [
+            (attempt, shard)
+            for attempt, shard in self.attempts.short_train_jobs.items()
+            if attempt.start_time + attempt.queue_seconds <= start_time and shard.attempt is attempt
+        ]
 
     def compute_median_job_seconds(self) -> float:
         if self._median_job_seconds is None:

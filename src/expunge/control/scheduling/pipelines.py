@@ -94,7 +94,7 @@ class JobPipelines:
         """`attempt` has left its slot or has ended, so its trainer may have room for another job."""
         if (pipeline := self._pipelines.get(attempt.trainer_id)) is None:
             return
-        if attempt in pipeline.shards and not any(job is attempt.job for job in pipeline.trainer.list_jobs()):
+        if attempt in pipeline.shards and not pipeline.trainer.has_job(attempt.job):
             del pipeline.shards[attempt]
             self._job_count -= 1
             if attempt.result is not None:
