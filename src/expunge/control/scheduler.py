@@ -105,11 +105,13 @@ class IngestSchedule:
         """Each shard has its own phase in a long interval, so that the predictors receive the models at an even rate.
 
         A short interval has few jobs, and would be doubled by a job that starts too late for the shard's next phase.
+        A wave's job trains on the new records too, so the next phase would mostly take a slot from the wave in vain.
         """
-        if self.interval_seconds < 2 * MIN_INGEST_INTERVAL_SECONDS or math.isinf(shard.last_training_time):
+        is_short = self.interval_seconds < 2 * MIN_INGEST_INTERVAL_SECONDS
+        if is_short or is_wave_running or math.isinf(shard.last_training_time):
             return shard.last_training_time + self.interval_seconds
         # A shard skips a phase that follows its previous train job this closely.
-        earliest_time = shard.last_training_time + MIN_INGEST_INTERVAL_SECONDS / (1 if is_wave_running else 2)
+        earliest_time = shard.last_training_time + MIN_INGEST_INTERVAL_SECONDS / 2
         phase_seconds = self.interval_seconds * shard.record.index / self.shard_count
         return earliest_time + (phase_seconds - earliest_time) % self.interval_seconds
 
