@@ -25,6 +25,8 @@ DEPTH_LATENCY_FACTOR = 2.5
 MOVE_LATENCY_FACTOR = 1.5
 # The tolerance of the estimated ends of a trainer's jobs and of the wave, as a share of the mean interval.
 TOLERANCE_SHARE = 0.5
+# Away from its checkpoints, a job that trains only its last slices takes up to this much longer.
+REMOTE_CHECKPOINT_SECONDS = 0.3
 
 
 @dataclass(slots=True)
@@ -49,6 +51,8 @@ class JobPipelines:
         self._pipelines: dict[str, _Pipeline] = {}
         self._job_count = 0
         self._intervals = JobIntervals(0, 0)
+        # The share of its shard's slices that the last pipelined job has trained. It is low for new accounts.
+        self._slice_share = 1.0
 
     def advance_time(self, now: float) -> None:
         self._now = now
@@ -112,6 +116,8 @@ class JobPipelines:
         elif not attempt.is_adopted:
             self._intervals.record_duration(self._now - attempt.start_time)
         pipeline.progress_time = self._now
+        if attempt.result is not None and attempt.result.slice_count:
+            self._slice_share = attempt.result.trained_slice_count / attempt.result.slice_count
 
     # Depth
 
@@ -157,6 +163,7 @@ class JobPipelines:
             if len(pipeline.shards) > 1 and (busy_seconds := self._estimate_busy_seconds(pipeline)) > wave_seconds
         ]
         heapq.heapify(sources)
+        remote_seconds = (1 - self._slice_share) * REMOTE_CHECKPOINT_SECONDS
         # By node name, the result of `_select_target`.
         targets: dict[str, tuple[float, Trainer | None]] = {}
         while sources:
@@ -165,6 +172,7 @@ class JobPipelines:
             for attempt, shard in self._list_movable_jobs(pipeline):
                 for name in (pipeline.trainer.node_name, *self._trainers.list_eligible_nodes(shard)):
                     seconds, target = targets.get(name) or targets.setdefault(name, self._select_target(name))
+                    seconds += 0 if name == shard.last_node_name else remote_seconds
                     if seconds < end_seconds and target and target.resources.can_train(attempt.job.ensemble):
                         end_seconds, move = seconds, (shard, attempt, target)
             if move is None:
