@@ -42,10 +42,42 @@ A difference under 0.1 s in that table is noise. **Wrong guess:** that moving a 
 
 Not built: agents that move jobs between their trainers. An attempt belongs to one trainer for its timeout, its adoption and its object keys, and the leader's moves cover a node's own trainers too.
 
+## In the fleet
+
+`benchmarks/fleet.py --profile large --slots-per-node 8 --quorum-cpus 3 --idle-seconds 0 --tokenless-seconds 0 --steady-seconds 7 --status-rate 0.5`, alternately on 32 idle cores, with the three rows at once. "After" also has
+[the shorter messages](job-messages.md) and the next section's change. All three rows of the first run of "before" were slow, in their admission too. No run failed a check.
+
+| Before; after | From the admission to the last job, s | Recovery, s | Jobs for a shard |
+|---|---|---|---|
+| `--job-seconds 0.25 --slow-nodes 6` | 3.86, 3.53, 3.36; **3.29, 3.11, 3.12** | 4.87, 3.96, 3.85; 3.85, 3.75, 3.89 | 1.03-1.05; 1.01 |
+| `--job-seconds 0.25` | 3.04, 2.79, 2.77; 3.04, 2.76, 2.86 | 4.30, 3.37, 3.45; 3.82, 3.43, 3.46 | 1.01-1.02; 1.01 |
+| `--job-seconds 0.05 --slow-nodes 6` | 1.32, 1.04, 1.03; 1.17, 1.02, 1.26 | 3.06, 1.87, 1.99; 2.15, 1.90, 2.09 | 1.01-1.02; 1.02-1.03 |
+
+Only the first row gains, and its recovery gains less than its last job: with a short tail, more models are left for the last version. The leader's CPU time did not change.
+
 ## The first jobs
 
 The iteration that admits a wave queued all 4,096 shards before it started a job, and no job is sent before it ends. It now queues 1,024, and the next iteration the rest, while the first jobs run. In the model, the dispatcher's CPU time in that
 iteration fell from 102 ms to 44 and 45, and that of the first three together from 248 ms to 175 and 197. With fewer shards, more of the first 512 jobs would find none at their home.
+
+## Smaller changes
+
+| Change | Gain by itself |
+|---|---|
+| In a wave, a shard's next ingest job follows its last job by the whole interval, and not at its next phase after 1.5 s | In the model, 460 fewer jobs in the wave, which are 10% of all, and 5% of the leader's time. Its ingest jobs need no core, so the wave is as long. On real machines they are about 3% of the jobs' CPU time, by calculation. |
+| The search for late jobs skips the queued ones | Its two callers were 4.4% of the leader's samples in the fleet's wave. The dispatcher's CPU time in the model's wave fell from 458 to 410 ms, in one run each. |
+| A move of a job that trains few slices counts 0.3 s for its remote checkpoint | With new accounts the model moves half as many jobs, and its last job ends at 1.92 s, against 1.90. It has no such cost, so it cannot show the gain. |
+
+## The leader's wait for a core
+
+The leader's thread is runnable for a fifth of a wave, although the trainers have niceness 19. A test with busy loops on four CPUs showed the same: 0.25 of the time beside four trainers, and 0.01 beside none. **Nothing was changed.**
+
+| Option | Runnable in that test | Why not |
+|---|---|---|
+| A short time slice for the leader; a long or a short one for the trainers | 0.33; 0.26; 0.23 | No gain. |
+| Trainers under `SCHED_BATCH` | 0.17 | Five real waves each, with `RATE=2000` and [`wave_priorities.py nice trainer_batch`](../experiments/wave_priorities.py) on four CPUs: the controllers were runnable for 1.03 to 1.42 times their CPU time, against 1.17 to 1.40. The recovery was 2.56 to 3.13 s, against 2.48 to 3.17. |
+| Trainers under `SCHED_IDLE` | 0.01 | It makes a wave [1.7 times as long](predictor-tail-latency.md), and a process cannot leave it without a privilege, so it cannot follow the leadership. |
+| Half of the trainers on the leader's machine, or none | 0.15; 0.01 | Not built. It costs up to 2% of the slots. With new accounts, that machine's 85 shards would send up to 4 MB of checkpoints each over the leader's link. |
 
 ## Costs, and what stands in the way
 

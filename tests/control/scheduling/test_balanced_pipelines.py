@@ -1,11 +1,12 @@
 """In a wave of short jobs, all trainers end at about the same time, and few jobs are computed twice."""
 
 import pytest
+from msgspec.structs import replace
 
 from expunge import protocol
 from expunge.control.nodes.trainers import UNRESPONSIVE_SECONDS
 from expunge.control.scheduling import dispatcher
-from expunge.control.scheduling.job_classes import RETRAIN
+from expunge.control.scheduling.job_classes import INGEST, RETRAIN
 from expunge.errors import AttemptClosedError
 from tests.support.control import ControlDriver
 
@@ -121,3 +122,43 @@ def test_first_jobs_of_a_large_wave_do_not_wait_until_all_its_shards_are_queued(
     driver._commit_iteration = count_shards
     driver.erase(*range(SHARD_COUNT))
     assert counts == [(True, 2 * TRAINER_COUNT), (True, SHARD_COUNT)]
+
+
+def test_jobs_that_train_few_slices_leave_their_checkpoints_less_often():
+    def count_remote_moves(trained_slice_count):
+        driver, moves = create_driver(), []
+        create_result, move_job = driver.create_result, driver.machine.transitions.move_job
+
+        def record_move(shard, job, trainer, now):
+            moves.append(trainer.node_name != shard.last_node_name)
+            return move_job(shard, job, trainer, now)
+
+        driver.machine.transitions.move_job = record_move
+        driver.create_result = lambda job: replace(
+            create_result(job), slice_count=36, trained_slice_count=trained_slice_count
+        )
+        driver.erase(*range(SHARD_COUNT))
+        run_wave(driver, {"node-1": 2, "node-2": 2})
+        return sum(moves)
+
+    assert 0 < count_remote_moves(1) < count_remote_moves(36)
+
+
+def test_retrained_shard_gets_no_ingest_job_in_the_wave_before_its_interval_has_passed():
+    driver = create_driver()
+    driver.erase(*range(SHARD_COUNT))
+    driver.finish_jobs()
+    driver.advance_time(STEP_SECONDS)
+    shards = [shard for shard in driver.machine.shards if not shard.untrained]
+    driver.ingest_batch([shard.record.index for shard in shards])
+    conditions = driver.machine.dispatcher.conditions
+    backlog, interval_seconds = (
+        driver.machine.dispatcher.get_backlog(INGEST),
+        conditions.promoted_schedule.interval_seconds,
+    )
+    ready_counts = []
+    for seconds in (interval_seconds - 4 * STEP_SECONDS, 4 * STEP_SECONDS):
+        driver.advance_time(seconds)
+        ready_counts.append(sum(shard in backlog or shard.attempt is not None for shard in shards))
+    assert conditions.is_wave_running
+    assert ready_counts == [0, TRAINER_COUNT]

@@ -7,7 +7,6 @@ from collections import Counter, deque
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from itertools import chain
-from operator import attrgetter
 
 from expunge.catalog import EnsembleDefinition, SlotResources
 from expunge.config import NodeConfig
@@ -27,7 +26,6 @@ UNRESPONSIVE_SECONDS = 1
 # A trainer whose job failed is chosen last for this long. One that fails every job is otherwise always free.
 FAILURE_PENALTY_SECONDS = 10
 DURATION_SAMPLE_COUNT = 63
-_get_attempt_id = attrgetter("attempt_id")
 
 
 class SlotKind(enum.IntEnum):
@@ -70,13 +68,6 @@ class Trainer:
 
     def has_job(self, job: Job) -> bool:
         return job.attempt_id in self.ending_jobs or self.slots.get(JOB_SLOT_KINDS[job.kind]) is job
-
-    def is_assignment_known(self, known_attempt_ids: list[int]) -> bool:
-        """Return whether a poll with `known_attempt_ids` has nothing to start or to cancel."""
-        running_ids = set(known_attempt_ids) - self.finished_attempt_ids
-        if len(running_ids) != len(self.ending_jobs) + len(self.slots) or not running_ids.issuperset(self.ending_jobs):
-            return False
-        return running_ids.issuperset(map(_get_attempt_id, self.slots.values()))
 
 
 def _count_slot(counts: Counter[tuple[SlotResources, bool]], trainer: Trainer, change: int) -> None:
