@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 
 from expunge.control import shards
+from expunge.control.nodes.trainers import TrainerPool
 from expunge.control.scheduling.job_intervals import JobIntervals
 from expunge.control.scheduling.pipelines import JobPipelines
 from tests.simulation.checker import ViolationError
@@ -84,11 +85,16 @@ def test_promises_hold_while_interrupted_retrains_resume(monkeypatch):
 
 
 def test_promises_hold_while_queued_jobs_move(monkeypatch):
-    """Simulated waves are too small for that, so every train job is pipelined, and one trainer counts as very slow."""
+    """Simulated waves are too small for that, so every train job is queued on one trainer that counts as very slow."""
+
+    def release_slot(pipelines, pipeline, waiting_count):
+        pipelines._trainers.release_slot_early(next(reversed(pipeline.shards)))
+
     move_job, moved_jobs = shards.ShardTransitions.move_job, []
     monkeypatch.setattr(shards.ShardTransitions, "move_job", lambda *items: moved_jobs.append(0) or move_job(*items))
     monkeypatch.setattr(JobPipelines, "should_pipeline_job", lambda _, shard, job, count: job.kind == "train")
-    monkeypatch.setattr(JobPipelines, "_has_room", lambda *_: True)
+    monkeypatch.setattr(JobPipelines, "_release_slot", release_slot)
+    monkeypatch.setattr(TrainerPool, "get_preferred_node", lambda *_: "trainer-0")
     monkeypatch.setattr(JobIntervals, "get_node_seconds", lambda _, name: 100 if name == "trainer-0" else 0.01)
     counters = sum((run_seed(seed).checker.counters for seed in range(MOVE_SEED_COUNT)), Counter())
     assert counters.keys() >= {"adopted job", "purged"}
