@@ -53,6 +53,22 @@ ledger nodes, its entry is 0.25 s late. A refused or slow upload delays other li
 **A wrong guess:** that one entry by itself would start the jobs sooner. With two, the leader queues the 4,096 shards after the first entry, while the other lists still arrive. With one it does so after the append. Commits take
 only 20 to 30 ms here, so the saved one does not make up for that. At `large` a further entry took 0.18 to 0.23 s.
 
+**With the other changes of this release,** at 327b9737, against a1f7b6cd. Everything shared four cores of a busy machine, so the figures are higher. The three variants alternated three times.
+
+| | The first jobs are sent | That, from the first list's arrival | A single erasure is durable | Jobs for 4,096 shards |
+|---|---|---|---|---|
+| Before | 1,272; 1,343; 1,276 | 996; 1,089; 952 | 232; 254; 956 | 4,103; 4,104; 4,102 |
+| Without announcements | 896; 889; 863 | 652; 716; 657 | 327; 473; 445 | 4,130; 4,166; 4,242 |
+| **All** | 1,001; 932; 879 | 716; 734; 662 | 185; 105; 180 | 4,113; 4,130; 4,121 |
+
+So announcements start no job sooner on one machine. They stay because a single erasure waits less and fewer jobs are repeated. In four of the six new runs and none of the three old ones, the stand-ins' predictors, which had one
+core, were stopped for up to 0.14% of a wave. None of the twelve runs with only changes 1 to 4, on eight cores, showed that.
+
+## What stands in the way
+
+The target of 0.4 s is missed: the admission takes 0.5 to 0.6 s on eight cores, and was not measured on separate machines. Its steps follow each other: about 60 ms until the last list arrives, the append with its 69 ms of disk,
+100 to 150 ms for the iteration that tracks ten erasures on 4,096 shards and starts the first jobs, and the commit. A single erasure that arrives during the append still waits for it and for that iteration, 0.4 to 0.8 s.
+
 ## Not built
 
 | Option | Why not |
