@@ -34,6 +34,7 @@ from expunge.storage.ledger.check import find_missing_entry
 from expunge.storage.ledger.client import Ledger
 from expunge.storage.metadata.commit_log import CommitLog, LeadershipLostError, Position, read_position
 from expunge.storage.metadata.interface import MetadataStore
+from expunge.storage.quorum_view import open_quorum_view
 from expunge.transport.quorum import QuorumError
 from expunge.transport.rpc import RpcPool
 
@@ -80,6 +81,7 @@ class RollbackGuard:
         """
         self._unreserved_archive, self.archived_statuses = None, []
         if not self.is_at_rest and not self.suspects_rollback:
+            self._check_membership()
             return position
         # The archives are read before the position is confirmed, so they cannot be ahead merely of an outdated read.
         search = await self._find_archives()
@@ -107,6 +109,12 @@ class RollbackGuard:
         self.suspects_rollback = False
         self.is_at_rest = self._unreserved_archive is not None
         return log.position
+
+    def _check_membership(self) -> None:
+        """The archive's claim may lack a joining or leaving node, so a replacement has not waited for its stop."""
+        quorum, name = open_quorum_view(self._settings).get_quorum(), self._settings.node.name
+        if quorum.change and quorum.change.node.name == name and quorum.change.node not in quorum.members:
+            raise UnavailableError(f"{name} is no member of the quorum, so it does not take over")
 
     async def _check_previous_members(self, search: ArchiveSearch) -> bool:
         """Return whether they have joined this quorum. Unless the operator has declared a move, wait until they do."""

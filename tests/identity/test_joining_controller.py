@@ -1,0 +1,26 @@
+"""A replacement does not wait for a node that its original's claim lacks, so that node must not lead."""
+
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+from msgspec.structs import replace
+
+from expunge.config import NodeConfig, QuorumChange
+from expunge.errors import UnavailableError
+from expunge.services.controller.rollback_guard import RollbackGuard
+from tests.support.identities import MemoryLedger
+
+
+@pytest.mark.parametrize("action", ["add", "remove"])
+async def test_only_a_member_takes_over_without_the_start_up_checks(create_settings, action):
+    settings, node, position = create_settings("abc"), NodeConfig("d", "d"), Mock()
+
+    async def check_state(members):
+        quorum = settings.quorum.create_next_generation(members, QuorumChange(action, node))
+        guard = RollbackGuard(replace(settings, node=node, quorum=quorum), Mock(), AsyncMock(), MemoryLedger())
+        guard.is_at_rest = False
+        return await guard.check_state(position, b"d/1")
+
+    assert await check_state((*settings.quorum.members, node)) is position
+    with pytest.raises(UnavailableError, match="no member"):
+        await check_state(settings.quorum.members)
