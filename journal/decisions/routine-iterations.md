@@ -29,7 +29,7 @@ Ingest alone asks for 100 a second.
 | A sweep view replaces the entries of the shards that were saved, and no longer compares all | 3.2% of the samples before, and under 0.7% after |
 | The batches are searched for those that delay a purge only when an erasure has become clean | 1.7% of the samples before, and under 0.7% after |
 
-At 200 nodes on 20 CPUs, the three together with [the offers of fences](acknowledgment-queues.md) took the leader from 0.93 and 0.94 cores to 0.89, with an acknowledgment p50 of 0.47 s and a wave of 2.6 to 2.9 s before and after. Under a busy host it used 0.87 before, and 0.88 and 0.90 after.
+At 200 nodes on 20 CPUs, the three together with [the offers of fences](acknowledgment-queues.md), which were reverted later, took the leader from 0.93 and 0.94 cores to 0.89, with an acknowledgment p50 of 0.47 s and a wave of 2.6 to 2.9 s before and after. Under a busy host it used 0.87 before, and 0.88 and 0.90 after.
 
 **Cost.** An ingest takes two iterations and a job one, and outside a wave each waits up to 17 ms longer at 48 nodes, and 30 ms at 200. An individual erasure's own iterations keep their interval.
 

@@ -208,7 +208,7 @@ class ControlMachine:
                 self.grantors.record_report(request, now)
 
     def advance_serving(self, now: float) -> None:
-        self.activation.advance_versions(self.grantors.find_due_version(now), now, self.grantors.find_awaited_version())
+        self.activation.advance_versions(self.grantors.find_due_version(now), now)
         self.grantors.raise_min_version(self.activation.active_version, now)
         self.erasures.stages.now = now
         self.erasures.trace_active_version(self.activation.active_version)

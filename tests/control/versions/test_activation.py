@@ -40,9 +40,7 @@ class SkippingPredictor:
         )
 
 
-def measure_longest_wait(
-    predictor_count, load_seconds, commit_interval_seconds, seed=0, unreadable_keys=(), is_awaited=False
-):
+def measure_longest_wait(predictor_count, load_seconds, commit_interval_seconds, seed=0, unreadable_keys=()):
     """Return the longest time for which a committed version was ahead of the active one, without an activation."""
     generator, registry = random.Random(seed), PredictorRegistry()
     activator = VersionActivator(registry, predictor_count, 0)
@@ -60,7 +58,7 @@ def measure_longest_wait(
             if update := activator.answer_poll(poll, [], False, now):
                 predictor.known_version = max(predictor.known_version, update.header.version)
                 predictor.lease.record_activation(update.active_version)
-        activator.advance_versions(NO_VERSION, now, version if is_awaited else NO_VERSION)
+        activator.advance_versions(NO_VERSION, now)
         longest_seconds = max(longest_seconds, now - activator.waiting_since)
     return longest_seconds
 
@@ -126,25 +124,27 @@ def test_predictor_that_lacks_the_active_version_gets_only_its_changes_although_
     assert apply_page_deltas(pages[1], update) == pages[2]
 
 
-def commit_version(activator, version, awaited_version):
+def commit_version(activator, version):
     """Return the version that a predictor which serves version 1 is offered."""
     activator.record_commit(VersionSnapshot(VersionHeader(version, []), {}), 0)
-    activator.advance_versions(NO_VERSION, 0, awaited_version)
+    activator.advance_versions(NO_VERSION, 0)
     return activator.answer_poll(create_version_poll(1), [], True, 0).header.version
 
 
-def test_awaited_version_is_offered_at_once_and_replaces_no_open_offer():
+def test_version_before_a_group_is_offered_at_once_and_replaces_no_open_offer(monkeypatch):
     registry = PredictorRegistry()
     activator = VersionActivator(registry, 1, 0)
     registry.record_poll(create_version_poll(1, "serving"), 0)
-    assert [commit_version(activator, version, NO_VERSION) for version in (1, 2, 3)] == [1, 2, 2]
-    assert [commit_version(activator, version, version) for version in (4, 5, 6)] == [4, 5, 5]
+    assert [commit_version(activator, version) for version in (1, 2, 3)] == [1, 2, 2]
+    monkeypatch.setattr(activator, "_has_unsent_group", lambda: True)
+    assert [commit_version(activator, version) for version in (4, 5, 6)] == [4, 5, 5]
     registry.record_poll(create_version_poll(1, "serving", loaded_versions=(2,)), 0)
-    activator.advance_versions(NO_VERSION, 0, 6)
+    activator.advance_versions(NO_VERSION, 0)
     assert [item.version for item in activator.list_activatable_snapshots()] == [2, 4, 5, 6]
     assert activator.answer_poll(create_version_poll(2), [], True, 0).header.version == 6
 
 
 @pytest.mark.parametrize("load_seconds", [0.1, 2])
-def test_versions_become_active_although_every_one_is_awaited(load_seconds):
-    assert measure_longest_wait(16, load_seconds, 0.02, is_awaited=True) < 4 * load_seconds
+def test_versions_become_active_although_every_one_precedes_a_group(load_seconds, monkeypatch):
+    monkeypatch.setattr(VersionActivator, "_has_unsent_group", lambda activator: True)
+    assert measure_longest_wait(16, load_seconds, 0.02) < 4 * load_seconds

@@ -191,11 +191,6 @@ class GrantorTracker:
         due_versions = (item.version for item in self._requirements if item.countdown_end_time <= due_time)
         return int(max((version for version in due_versions if version < math.inf), default=NO_VERSION))
 
-    def find_awaited_version(self) -> int:
-        """Return the last committed version that enforces an unacknowledged erasure."""
-        versions = (item.version for item in reversed(self._requirements) if item.version < math.inf)
-        return int(next(versions, NO_VERSION))
-
     def raise_min_version(self, active_version: int, now: float) -> None:
         """Require the last version that enforces an unacknowledged erasure and is not above `active_version`.
 

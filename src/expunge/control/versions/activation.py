@@ -3,8 +3,9 @@
 A commit obliges no predictor. The leader *offers* one committed version at a time, which the predictors load while they
 serve the last one, and activates it once half of them hold it. A version that most cannot load therefore stops nobody.
 If each predictor loaded whichever version was the latest, they would skip different ones, and under a stream of
-versions no half would ever hold the same (journal/decisions/leases-from-memory.md). A version that an acknowledgment
-waits for is offered beside the open offers, of which it replaces none (journal/decisions/acknowledgment-queues.md).
+versions no half would ever hold the same (journal/decisions/leases-from-memory.md). A version that a group's
+announcement waits for is offered beside the open offers, of which it replaces none. For fences that was slower
+(journal/decisions/acknowledgment-queues.md).
 
 A predictor without a lease must load the active version before the grantors require a later one. So while most are
 catching up, activations are *paced*: all of them load one version, and the reducers compute one sum
@@ -131,11 +132,8 @@ class VersionActivator:
         self.announcement = announcement
         self._sent_announcements.record_announcement(announcement.voters, announcement.first_numbers)
 
-    def advance_versions(self, due_version: int, now: float, awaited_version: int = NO_VERSION) -> None:
-        """`due_version` enforces an erasure that is near its deadline, so it must become active whoever holds it.
-
-        `awaited_version` is the last committed one that enforces an unacknowledged erasure.
-        """
+    def advance_versions(self, due_version: int, now: float) -> None:
+        """`due_version` enforces an erasure that is near its deadline, so it must become active whoever holds it."""
         expected_count = self._expected_predictor_count * (now < self._discovery_end_time)
         predictor_count = max(self._predictors.serving_count, expected_count)
         if self._committed.version > self._offer.version and (
@@ -150,9 +148,7 @@ class VersionActivator:
                 self._pacing_end_time = now + self._pacing_seconds
                 self._pacing_seconds = min(2 * self._pacing_seconds, MAX_PACING_SECONDS)
             self._activate_version(snapshot, now)
-        if self._has_unsent_group():
-            awaited_version = self._committed.version
-        if awaited_version > self._offer.version and len(self._open_offers) < MAX_OFFER_COUNT and not is_paced:
+        if self._has_unsent_group() and len(self._open_offers) < MAX_OFFER_COUNT and not is_paced:
             self._offer_committed_version(now, timeout_factor=1)
         # A predictor that has outlived an earlier cluster may state a higher version than this one has.
         applied_versions = self._predictors.list_applied_versions()
