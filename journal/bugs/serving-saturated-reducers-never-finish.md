@@ -32,11 +32,13 @@ The report of those took 35 s, because two substitutes had to confirm each, and 
 4. A model that every store has denied needs no confirmation. The owner lists its key three times, which a reducer of 0.8.0 also counts as three reports. A bucket's denial is still confirmed.
 5. After a start, a substitute also waits for an owner that refuses connections, for up to three times the duration of its own first sum.
 
-| 12 nodes, 4,096 shards, 20 erasures a second, no idle CPU; one run each | First answers after the start |
+| 12 nodes, 4,096 shards, 20 erasures a second, no idle CPU | First answers after the start |
 |---|---|
 | Before, on 4 CPUs | None in 75 s |
 | Changes 1 to 3, on 4 CPUs; on 5 | None in 75 s; 50 s |
-| All, on 5 CPUs | 27 s, which is 15 s after the leader's first answer |
+| All, on 5 CPUs, three runs from the same disks | 27, 23 and 29 s, which is 13 to 18 s after the leader's first answer |
+
+The last line's disks lacked 234 models. After a planned restart with 1,024 shards, every predictor answered 5.8 s after the leader.
 
 ## Cost
 

@@ -30,6 +30,16 @@ The simulation charges nothing for threads, so the other changes were timed by t
 | A reducer's names for 2,467 replaced voters: one comparison less, checksums in C, and cached owners | 26-28 | 13 |
 | A predictor's sets of voters for a fence, at its announcement and its version, cost only the changes | 4.0 | 0.8 |
 
+[`sum_latency.py`](../experiments/sum_latency.py) has real processes with TLS, on six CPUs. It reports no models in advance, so it has no early sums. Old and new ran alternately:
+
+| | Before | After |
+|---|---|---|
+| 16 nodes, 822 of 1,366 models, three runs: a node's CPU, ms | 145, 129, 125 | 129, 115, 123 |
+| Their median sum, ms | 417, 363, 360 | 424, 328, 509 |
+| 48 nodes, 2,467 of 4,096 models, one run: each sum, s | 16, and then none within 30 | 1.8 to 2.9, seven times |
+
+With 16 nodes the time shows no gain, and the cause of the 509 ms is not known. With 48 the CPUs are overloaded, and the old code collapses.
+
 Two changes that were made [for the start](../bugs/serving-saturated-reducers-never-finish.md) and [for lagging predictors](versions-from-peers.md) should shorten the tail, and were not timed in a wave. A late owner's substitute no
 longer reads all 85 of its models after 0.3 s, and a predictor whose own reducer is slow copies the sum 0.15 s after the others.
 

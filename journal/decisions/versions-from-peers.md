@@ -27,6 +27,18 @@ The first request follows 0.15 s after the others have switched. That delay doub
 **Wrong guess: that four nodes for each attempt suffice.** While a zone returned on one CPU, a healthy predictor still refused 6 of 1,102 requests, and lagged for 3.7 s. An attempt lasted until its last node had answered,
 and a starved one can take seconds, which is the probable cause. Now the next node is asked after 0.2 s, with five calls at most, and one from a worker.
 
+## Measured
+
+12 nodes with 1,024 shards, 10 ingests and 10 erasures a second. Eight nodes share three CPUs. The other four share one, and are killed and started again twice in each run.
+
+| | Failed requests to the other zones | The slowest, s |
+|---|---|---|
+| 0.8.0, in the independent test's two runs on more CPUs | 218 of 1,047; 10 of 1,114 | |
+| Three calls at most, two runs | 0 of 2,270; 0 of 2,276 | 1.91; 0.78 |
+| Five, one run | 0 of 2,288 | 1.69 |
+
+In the second of those runs, a copy took 0.14 s on average, and 8 of 262 took over 0.5 s. Why single requests still wait for over a second is not known. Every copy passes through a reducer, which is the busiest process then.
+
 ## What it does not cover
 
 A sum above 24 MiB, the sums of unpromoted ensembles, and the models of an ensemble that is not fused. For those only the version is copied.

@@ -38,10 +38,11 @@ def create_cluster(models, interceptor):
 
 
 @run_in_simulated_time
-async def test_owner_that_is_late_after_a_start_reads_its_models_alone(models):
-    cluster, read_counts = create_cluster(models, lambda name, _: asyncio.sleep(2.5 if name == "node-2" else 1))
+async def test_owner_that_is_late_after_a_start_reads_its_models_alone(models, monkeypatch):
+    monkeypatch.setattr(model_reads, "MAX_CONCURRENT_READ_COUNT", SHARD_COUNT)
+    cluster, read_counts = create_cluster(models, lambda name, _: asyncio.sleep(2.8 if name == "node-2" else 1))
     costs = await cluster.load_version()
-    assert costs["last_node_ms"] > 2500
+    assert costs["last_node_ms"] > 2800
     assert set(read_counts.values()) == {1}
 
 
