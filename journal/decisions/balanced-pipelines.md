@@ -55,6 +55,18 @@ Not built: agents that move jobs between their trainers. An attempt belongs to o
 
 Only the first row gains, and its recovery gains less than its last job: with a short tail, more models are left for the last version. The leader's CPU time did not change.
 
+## With real trainers
+
+These clusters are small and their nodes equal, so they can only show a loss. Both were run alternately.
+
+| Before; after | Recovery, s | A prediction's p99 in the wave, ms |
+|---|---|---|
+| `wave_recovery.py --profile medium --scale 0.03 --wave-size 15000` on 32 idle cores: new accounts | 0.55, 0.48, 0.50; 0.54, 0.53, 0.53 | 5, 4, 3; 2, 14, 8 |
+| Its uniform wave | 0.86, 0.87; 0.85, 0.84, 0.89 | 12, 17; **33, 39, 72** |
+| `RATE=2000` and `wave_priorities.py` on four CPUs, ten uniform waves each | 2.27-2.96; 2.04-2.77 | 9-30; 10-21 |
+
+The higher p99 of the second row is not explained, and the third does not repeat it. A timeout ended the runs of the first two rows before their audits, and one before its uniform wave.
+
 ## The first jobs
 
 The iteration that admits a wave queued all 4,096 shards before it started a job, and no job is sent before it ends. It now queues 1,024, and the next iteration the rest, while the first jobs run. In the model, the dispatcher's CPU time in that
