@@ -880,3 +880,4 @@ No program can decide these cases. Each entry has the argument.
 - [`restore --replace` misses a member that joined during an outage of the archive](bugs/replacement-misses-later-member.md)
 - [After a restore or an upgrade, a replaced machine counts as its successor](bugs/unrecorded-seat-keeps-its-generation.md)
 - [`wait-secrets` forgets a paused, drained node when the gateway restarts](bugs/wait-secrets-forgets-paused-node.md)
+- [A recovery forgets `finalize-upgrade`, and keeps ledger entries of the new format](bugs/recovery-forgets-finalization.md)

@@ -42,6 +42,7 @@ from expunge.control.versions.acknowledgment import save_recovered_leases
 from expunge.control.versions.tracker import VersionTracker
 from expunge.data.tombstones.listed_shards import is_shard_listed
 from expunge.formats import ShardCopy
+from expunge.migrations.old_control_states import may_have_retained_values
 from expunge.recovery.evidence import Evidence
 from expunge.recovery.plan import RecoveryPlan
 
@@ -70,6 +71,7 @@ def create_recovery_commit(evidence: Evidence, plan: RecoveryPlan) -> Changes:
             kept_keys = [key for key in kept_keys if key != RETENTION_KEY]
         _commit_open_batches(write_batch, header, evidence)
         shards = _fence_old_shards(evidence, plan, records)
+        _repeat_finalization(shards, plan.shards.catalog.cluster_version)
         if not stored:
             save_unknown_disks(write_batch, evidence.config.cluster.nodes)
     kept_values = {key: stored[key] for key in kept_keys if key in stored}
@@ -177,6 +179,15 @@ def _fence_old_shards(evidence: Evidence, plan: RecoveryPlan, records: list[Eras
         if shard.record.trained_cutoff_day < cutoff_day:
             fence_stored_shard(shard.record, shard.record.required_sequence, cutoff_day)
     return shards
+
+
+def _repeat_finalization(shards: ShardTable, cluster_version: int) -> None:
+    """If the lost history has finalized an upgrade, the rewrite jobs that followed are lost with it."""
+    if cluster_version > shards.catalog.cluster_version:
+        if may_have_retained_values(shards.catalog.cluster_version):
+            for shard in shards:
+                shard.record.needs_migration = shard.record.manifest is not None
+        shards.apply_catalog(replace(shards.catalog, cluster_version=cluster_version))
 
 
 def _create_restored_shards(evidence: Evidence, plan: RecoveryPlan) -> ShardTable:

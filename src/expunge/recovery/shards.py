@@ -20,6 +20,7 @@ from expunge.migrations.old_catalogs import check_reused_ids
 from expunge.recovery.catalogs import get_precedence, merge_settings
 from expunge.recovery.evidence import Evidence, Inventory
 from expunge.recovery.history import History, get_attempt_id
+from expunge.storage.ledger.entry_encoding import get_min_cluster_version
 
 # Of the largest ensemble's records. Complete ensembles differ slightly, as a backup copies shards at different times.
 MIN_RECORD_SHARE = 0.95
@@ -94,10 +95,10 @@ def plan_shards(evidence: Evidence, history: History) -> ShardPlan:
         if evidence.backup.catalog.changed_at >= changed_at:  # An earlier restore may have raised `last_id`.
             newest = max(newest, evidence.backup.catalog, key=get_precedence)
     assessor = _ShardAssessor(evidence, newest)
-    catalog = newest
+    catalog = replace(newest, cluster_version=_find_cluster_version(evidence, catalogs))
     if consent.is_restore:
         if not any(map(assessor.is_complete, newest.ensembles)):
-            catalog = _add_deleted_sources(newest, catalogs, evidence)
+            catalog = _add_deleted_sources(catalog, catalogs, evidence)
         if catalog.revision:
             catalog = merge_settings(_apply_specification(catalog, evidence), catalogs, evidence.backup)
         catalog = _renumber_catalog(catalog, catalogs, history.epoch_start + 1)
@@ -259,6 +260,12 @@ class _ShardAssessor:
         return shard is None or shard.record.record_count > 0 or bool(self._evidence.metadata.batches)
 
 
+def _find_cluster_version(evidence: Evidence, catalogs: list[Catalog]) -> int:
+    """Ledger entries can be later than every catalog, and the previous release must not run on their formats (UP4)."""
+    entries = (entry for ledger in evidence.list_ledgers() for entry in ledger.entries.values())
+    return max({*(catalog.cluster_version for catalog in catalogs), *map(get_min_cluster_version, entries)})
+
+
 def _add_deleted_sources(newest: Catalog, catalogs: list[Catalog], evidence: Evidence) -> Catalog:
     """Add the backup's promoted ensemble if none of its ensembles remains, and each one that is still on a disk."""
     ensembles, sources = {ensemble.id: ensemble for ensemble in newest.ensembles}, []
@@ -312,7 +319,6 @@ def _renumber_catalog(catalog: Catalog, catalogs: list[Catalog], first_number: i
         ensembles=tuple(ensembles),
         original_revision=original_revision if revision else None,
         changed_at=max(item.changed_at for item in catalogs),
-        cluster_version=max(item.cluster_version for item in catalogs),
     )
 
 

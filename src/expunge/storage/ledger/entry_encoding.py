@@ -9,7 +9,7 @@ from collections.abc import Iterable
 from msgspec import msgpack
 from msgspec.structs import astuple, replace
 
-from expunge.data.tombstones.packing import pack_tombstones, unpack_tombstones
+from expunge.data.tombstones.packing import USER_LIST_CLUSTER_VERSION, pack_tombstones, unpack_tombstones
 from expunge.format_versions import LEDGER_ENTRY_FORMAT
 from expunge.formats import LedgerEntry, LedgerErasure, LedgerHead, Message
 
@@ -29,6 +29,11 @@ class _StoredEntry(LedgerEntry, frozen=True):
 
 
 _PREFIX_DECODER = msgpack.Decoder(_EntryPrefix)
+
+
+def get_min_cluster_version(entry: LedgerEntry) -> int:
+    """Return the lowest cluster version at which a ledger may hold `entry`."""
+    return USER_LIST_CLUSTER_VERSION if entry.format_version > 1 else 1
 
 
 def pack_erasures(entry: LedgerEntry) -> dict[str, bytes]:
