@@ -881,3 +881,5 @@ No program can decide these cases. Each entry has the argument.
 - [After a restore or an upgrade, a replaced machine counts as its successor](bugs/unrecorded-seat-keeps-its-generation.md)
 - [`wait-secrets` forgets a paused, drained node when the gateway restarts](bugs/wait-secrets-forgets-paused-node.md)
 - [A recovery forgets `finalize-upgrade`, and keeps ledger entries of the new format](bugs/recovery-forgets-finalization.md)
+- [A NumPy table makes a PyTorch plug-in's predictions 300 times slower](bugs/models-array-hash-slows-predictions.md)
+- [An attribute in a slot gives one version two scores](bugs/models-slot-attribute-changes-scores.md)

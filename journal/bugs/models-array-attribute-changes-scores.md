@@ -20,7 +20,7 @@ NumPy arrays and byte arrays are hashed after each input, and deques are compare
 
 ## Cost
 
-A module pays a hash of its arrays for each input, so a large table belongs in a tensor. A change to nothing but such an uncompared object, or to a global variable, is found only by the periodic probes.
+The hash made a large table slow, so such a table [is now reset instead](models-array-hash-slows-predictions.md). A change to nothing but such an uncompared object, or to a global variable, is found only by the periodic probes.
 
 ## Tests
 

@@ -1,6 +1,7 @@
 """`expunge.torch`."""
 
 import contextlib
+import sys
 from unittest.mock import Mock
 
 import numpy as np
@@ -223,6 +224,7 @@ def test_write_through_data_in_a_prediction_changes_no_later_score():
 
 
 WATCHED_STATE_KINDS = ["array", "bytearray", "deque", "table", "constant", "bias", "numpy_view", "assignment"]
+WATCHED_STATE_KINDS += ["large_array", "large_array_view", "slot", "inherited_slot", "unset_slot"]
 
 
 @pytest.mark.parametrize(
@@ -247,3 +249,20 @@ def test_predictions_and_checks_copy_no_frozen_parameter(torch):
     assert watched.frozen
     for name, (tensor, _) in watched.frozen.items():
         assert get_address(tensor) == get_address(model._template.module.get_parameter(name))
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="other systems hash the table")
+@pytest.mark.parametrize("table_kind", ["array", "parameter"])
+def test_table_that_is_read_through_numpy_is_not_hashed_for_each_input(monkeypatch, torch, table_kind):
+    from expunge.torch import copies
+
+    model = load_model(create_specification("TableModel", table_kind=table_kind))
+    weights, small_input = model.export_weights(model.create_state()), np.ones((1, 8), np.float32)
+    with torch.no_grad():
+        (expected_logit,) = model._template.create_copy()(torch.from_numpy(small_input)).flatten().tolist()
+    model.compute_logits(weights, small_input)
+    monkeypatch.setattr(copies, "blake3", hasher := Mock(wraps=copies.blake3))
+    logits = model.compute_logits(weights, np.concatenate([small_input, 1000 * small_input] * 10))
+    assert logits[::2].tolist() == [expected_logit] * 10
+    assert sum(memoryview(call.args[0]).nbytes for call in hasher.call_args_list) < 2**20
+    model.check_constants()

@@ -240,6 +240,8 @@ class HiddenStateLinear(nn.Linear):
                     self.table.numpy()[0] += 1
                 case "assignment":
                     self.table.data = self.table + 1
+                case "large_array_view":
+                    torch.from_numpy(self.state).add_(1)
                 case "generator":
                     self.state.random()
                 case _:
@@ -248,8 +250,34 @@ class HiddenStateLinear(nn.Linear):
         return super().forward(values) + self.table + self.constant + offset
 
 
+class UnsetSlotState:
+    __slots__ = ("value",)
+
+    def __getitem__(self, index):
+        return getattr(self, "value", 0)
+
+    def __setitem__(self, index, value):
+        self.value = value
+
+
+class SlotState(UnsetSlotState):
+    __slots__ = ()
+
+    def __init__(self):
+        self.value = 0
+
+
+class InheritedSlotState(SlotState):
+    """It also has a `__dict__`."""
+
+
 STATE_FACTORIES = {
     "array": lambda: np.zeros(1),
+    "large_array": lambda: np.zeros(100_000),
+    "large_array_view": lambda: np.zeros(100_000),
+    "slot": SlotState,
+    "inherited_slot": InheritedSlotState,
+    "unset_slot": UnsetSlotState,
     "bytearray": lambda: bytearray(1),
     "deque": lambda: collections.deque([0]),
     "large_list": lambda: [0] * 1000,
@@ -260,3 +288,24 @@ STATE_FACTORIES = {
 class HiddenStateModel(DropoutModel):
     def create_module(self):
         return HiddenStateLinear(**self.options)
+
+
+class TableLinear(nn.Linear):
+    """Reads a table of 1 MB through NumPy. A large input writes to it."""
+
+    def __init__(self, table_kind):
+        super().__init__(8, 1)
+        self.table = np.arange(2**18, dtype=np.float32).reshape(8, -1).T / 2**18
+        if table_kind == "parameter":
+            self.table = nn.Parameter(torch.tensor(self.table), requires_grad=False)
+
+    def forward(self, values):
+        table = self.table if isinstance(self.table, np.ndarray) else self.table.numpy()
+        if values.max() > 100:
+            table[7] += 1
+        return super().forward(values + torch.from_numpy(table[7]))
+
+
+class TableModel(DropoutModel):
+    def create_module(self):
+        return TableLinear(**self.options)

@@ -4,16 +4,19 @@ A forward pass may change its module, as a cache of position embeddings does. So
 has changed is restored or discarded. The copies share the frozen parameters, which therefore must never change.
 
 A write through `.data` or NumPy raises no version counter. So a prediction's tensors are copy-on-write: PyTorch gives
-one its own memory before any write, which shows in constant time, and leaves the other copies unchanged.
+one its own memory before any write, which shows in constant time, and leaves the other copies unchanged. Large
+NumPy arrays are in a private mapping, whose written pages are discarded after each input.
 """
 
 import copy
+import mmap
 import operator
 import threading
 import types
 from collections import OrderedDict, deque
 from collections.abc import Callable
 from itertools import chain
+from pathlib import PurePath
 from typing import Any
 
 import numpy as np
@@ -21,13 +24,15 @@ import torch
 from blake3 import blake3
 
 from expunge.errors import InvalidInputError
-from expunge.models.base import Weights
+from expunge.models.base import Array, Weights
+from expunge.torch.private_mappings import ArrayFile, discard_writes, is_mappable
 from expunge.torch.states import list_trained_tensors, load_weights
 
 # A larger container, such as a vocabulary, is compared only by its length.
 _MAX_COMPARED_ITEM_COUNT = 256
 _CONTAINER_TYPES = (dict, list, set, deque)
-_IMMUTABLE_TYPES = (tuple, frozenset, slice, types.MethodType, torch.device, np.generic)
+_IMMUTABLE_TYPES = (tuple, frozenset, slice, types.MethodType, torch.device, np.generic, PurePath)
+_UNSET_SLOT = object()
 # The first lazy clone of a tensor modifies its storage.
 _CLONE_LOCK = threading.Lock()
 
@@ -51,6 +56,10 @@ class ModuleTemplate:
         parameters = module.named_parameters()
         self._frozen = {name: (tensor, tensor._version) for name, tensor in parameters if not tensor.requires_grad}
         self._idle_copies: list[_WatchedCopy] = []
+        self._array_lock = threading.Lock()
+        # The module's mappable arrays, from the first prediction on.
+        self._arrays: list[Array] | None = None
+        self._array_file: ArrayFile | None = None
 
     def create_copy(self) -> torch.nn.Module:
         return copy_module(self.module, self._create_memo())
@@ -72,6 +81,18 @@ class ModuleTemplate:
     def _create_memo(self) -> dict[int, Any]:
         return {id(tensor): tensor for tensor, _ in self._frozen.values()}
 
+    def _create_watched_copy(self) -> "_WatchedCopy":
+        frozen = {name: tensor for name, (tensor, _) in self._frozen.items()}
+        with self._array_lock:
+            if self._arrays is None:
+                tensors = chain(self.module.parameters(), self.module.buffers())
+                memo: dict[int, Any] = {id(tensor): tensor for tensor in tensors}
+                copy_module(self.module, memo)
+                arrays = list(filter(is_mappable, memo[id(memo)]))  # That entry lists the originals.
+                self._array_file, self._arrays = ArrayFile(arrays) if arrays else None, arrays
+        mapping, mapped = self._array_file.map_arrays() if self._array_file else (None, [])
+        return _WatchedCopy(self.module, frozen, mapping, dict(zip(map(id, self._arrays), mapped, strict=True)))
+
     def check_frozen_parameters(self) -> None:
         _check_frozen_parameters(self._frozen)
 
@@ -83,7 +104,7 @@ class ModuleTemplate:
                 try:
                     watched = self._idle_copies.pop()
                 except IndexError:
-                    watched = _WatchedCopy(self.module, {name: tensor for name, (tensor, _) in self._frozen.items()})
+                    watched = self._create_watched_copy()
                 watched.load_weights(weights)
             call(watched.module, index)
             _check_frozen_parameters(watched.frozen)
@@ -103,11 +124,15 @@ def _check_frozen_parameters(frozen: dict[str, tuple[torch.Tensor, int]]) -> Non
             )
 
 
+def _is_plain_tensor(tensor: torch.Tensor) -> bool:
+    if type(tensor) not in (torch.Tensor, torch.nn.Parameter) or tensor.layout != torch.strided:
+        return False
+    return tensor.is_cpu and not (tensor.is_quantized or tensor.is_nested) and tensor.numel() > 0
+
+
 def _clone_lazily(tensor: torch.Tensor) -> torch.Tensor | None:
     """Return a tensor that shares the memory of `tensor` until either is written, if its storage supports that."""
-    if type(tensor) not in (torch.Tensor, torch.nn.Parameter) or tensor.layout != torch.strided:
-        return None
-    if not tensor.is_cpu or tensor.is_quantized or tensor.is_nested or tensor.numel() == 0:
+    if not _is_plain_tensor(tensor):
         return None
     try:
         with _CLONE_LOCK:
@@ -155,23 +180,46 @@ def _is_watched(item: Any) -> bool:
         return len(item) <= _MAX_COMPARED_ITEM_COUNT
     if isinstance(item, (torch.Tensor, torch.UntypedStorage, np.ndarray, bytearray, *_IMMUTABLE_TYPES)):
         return True
-    # A class with its own `__reduce__` or with slots has state outside `__dict__`, like a random generator.
+    # A class with its own `__reduce__` may have state outside its attributes, like a random generator.
     has_default_reduction = all(
         getattr(type(item), name) is getattr(object, name) for name in ("__reduce__", "__reduce_ex__")
     )
-    return has_default_reduction and hasattr(item, "__dict__") and not getattr(item, "__slots__", ())
+    return has_default_reduction and (hasattr(item, "__dict__") or hasattr(item, "__slots__"))
+
+
+def _list_slots(item: Any) -> list[types.MemberDescriptorType]:
+    """Include those of base classes. An immutable object has only caches in its slots."""
+    bases = () if isinstance(item, _IMMUTABLE_TYPES) else type(item).__mro__
+    members = (member for base in bases if "__slots__" in vars(base) for member in vars(base).values())
+    return [member for member in members if isinstance(member, types.MemberDescriptorType)]
+
+
+def _read_slot(item: Any, slot: types.MemberDescriptorType) -> Any:
+    try:
+        return slot.__get__(item)
+    except AttributeError:
+        return _UNSET_SLOT
 
 
 class _WatchedTensors:
-    """Notices a write to `tensors` by any means. Only those that no longer share their memory are hashed."""
+    """Notices a write to `tensors` by any means. Only those that no longer share their memory are hashed.
 
-    def __init__(self, tensors: list[torch.Tensor]) -> None:
+    A read through NumPy also ends the sharing. With `are_constant`, such a tensor moves to a private mapping, so that
+    it is hashed only once.
+    """
+
+    def __init__(self, tensors: list[torch.Tensor], *, are_constant: bool = False) -> None:
+        self._are_constant = are_constant
+        self._mappings: dict[int, mmap.mmap] = {}
         self._tensors, self._clones = tensors, list(map(_clone_lazily, tensors))
         self._digests = {
             index: _compute_digest(tensors[index]) for index, clone in enumerate(self._clones) if clone is None
         }
 
     def has_changed(self) -> bool:
+        """A write to a mapped tensor is discarded instead."""
+        for mapping in self._mappings.values():
+            discard_writes(mapping)
         for index, (tensor, clone) in enumerate(zip(self._tensors, self._clones, strict=True)):
             if clone is not None:
                 # An assignment to `.data` replaces the memory, possibly with that of another shared tensor.
@@ -182,7 +230,20 @@ class _WatchedTensors:
                     return True
             if _compute_digest(tensor) != self._digests[index]:
                 return True
+            if clone is not None and self._are_constant and _get_layout(tensor)[1:] == _get_layout(clone)[1:]:
+                self._map_tensor(index)
         return False
+
+    def _map_tensor(self, index: int) -> None:
+        tensor = self._tensors[index]
+        address, storage = torch._C._data_address(tensor), tensor.untyped_storage()
+        if sum(torch._C._data_address(item) == address for item in filter(_is_plain_tensor, self._tensors)) > 1:
+            return  # A view must keep its base's memory.
+        if is_mappable(values := torch.empty(0, dtype=torch.uint8).set_(storage).numpy()):
+            self._mappings[index], (mapped,) = ArrayFile([values]).map_arrays()
+            storage = torch.from_numpy(mapped).untyped_storage()
+            clone = tensor.data.set_(storage, tensor.storage_offset(), tensor.shape, tensor.stride())
+            tensor.data = self._clones[index] = clone
 
 
 def _get_layout(tensor: torch.Tensor) -> tuple[Any, ...]:
@@ -192,10 +253,19 @@ def _get_layout(tensor: torch.Tensor) -> tuple[Any, ...]:
 class _WatchedCopy:
     """A copy of `template` that notices a change of its tensors, arrays, attributes and containers."""
 
-    def __init__(self, template: torch.nn.Module, frozen: dict[str, torch.Tensor]) -> None:
+    def __init__(
+        self,
+        template: torch.nn.Module,
+        frozen: dict[str, torch.Tensor],
+        mapping: mmap.mmap | None,
+        mapped_arrays: dict[int, Array],
+    ) -> None:
+        """`mapped_arrays` are in `mapping`, by the id of the template's array."""
+        self._mapping, self._mapped_ids = mapping, set(map(id, mapped_arrays.values()))
         clones = {name: _clone_frozen_parameter(tensor) for name, tensor in frozen.items()}
         self.frozen = {name: (clone, clone._version) for name, clone in clones.items()}
         memo: dict[Any, Any] = {id(frozen[name]): clone for name, clone in clones.items()}
+        memo |= mapped_arrays
         self.module = copy_module(template, memo)
         self._trained_tensors = list_trained_tensors(self.module)
         del memo[id(memo)]  # The originals.
@@ -210,6 +280,7 @@ class _WatchedCopy:
             for item in memo.values()
             if isinstance(item, _CONTAINER_TYPES) or hasattr(item, "__dict__")
         ]
+        self._slots = [(item, slot, _read_slot(item, slot)) for item in memo.values() for slot in _list_slots(item)]
         self._lengths = list(map(len, self._containers))
         # Live views. `named_parameters` alone would take a tenth of the time of a small encoder's forward pass.
         self._views = [
@@ -222,7 +293,8 @@ class _WatchedCopy:
         self._versions = self._list_versions()
         # `load_weights` never writes to the constants, so their digests are computed at most once.
         trained_ids = set(map(id, self._trained_tensors.values()))
-        self._constants = _WatchedTensors([tensor for tensor in self._tensors if id(tensor) not in trained_ids])
+        constants = [tensor for tensor in self._tensors if id(tensor) not in trained_ids]
+        self._constants = _WatchedTensors(constants, are_constant=True)
         self._weights = _WatchedTensors(list(self._trained_tensors.values()))
 
     def load_weights(self, weights: Weights) -> None:
@@ -233,6 +305,8 @@ class _WatchedCopy:
 
     def undo_changes(self) -> bool:
         """Restore the attributes and small containers. Return False if another change may remain."""
+        if self._mapping is not None:
+            discard_writes(self._mapping)
         if self._constants.has_changed() or self._weights.has_changed():
             return False
         if self._list_array_digests() != self._array_digests:
@@ -245,6 +319,10 @@ class _WatchedCopy:
             if container or snapshot:
                 container.clear()
                 (container.extend if isinstance(container, list | deque) else container.update)(snapshot)
+        for item, slot, value in self._slots:
+            slot.__set__(item, value)
+            if value is _UNSET_SLOT:
+                slot.__delete__(item)
         return not self._has_changed()
 
     def _has_changed(self) -> bool:
@@ -252,10 +330,14 @@ class _WatchedCopy:
             self._list_versions() != self._versions
             or list(map(len, self._containers)) != self._lengths
             or not all(map(operator.is_, chain.from_iterable(self._views), self._items))
+            or any(_read_slot(item, slot) is not value for item, slot, value in self._slots)
         )
 
     def _list_array_digests(self) -> list[tuple[tuple[int, ...], bytes]]:
-        return [(array.shape, blake3(array.tobytes()).digest()) for array in map(np.asarray, self._arrays)]
+        return [
+            (np.shape(item), b"" if id(item) in self._mapped_ids else blake3(np.asarray(item).tobytes()).digest())
+            for item in self._arrays
+        ]
 
     def _list_versions(self) -> list[int]:
         return [tensor._version for tensor in self._tensors]
