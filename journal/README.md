@@ -883,3 +883,4 @@ No program can decide these cases. Each entry has the argument.
 - [A recovery forgets `finalize-upgrade`, and keeps ledger entries of the new format](bugs/recovery-forgets-finalization.md)
 - [A NumPy table makes a PyTorch plug-in's predictions 300 times slower](bugs/models-array-hash-slows-predictions.md)
 - [An attribute in a slot gives one version two scores](bugs/models-slot-attribute-changes-scores.md)
+- [A series of short lags is reported as a stop of predictions](bugs/serving-short-lags-reported-as-a-stop.md)

@@ -27,8 +27,8 @@ MIN_BATCHED_LEASE_SECONDS = 2
 MIN_HEDGE_DELAY_SECONDS = 0.01
 MAX_HEDGE_DELAY_SECONDS = 0.2
 RELEASE_TIMEOUT_SECONDS = 0.5
-# A predictor counts as stopped if it is behind the others, or no majority answers its rounds, for this long. Requests
-# without a token then time out.
+# A predictor counts as stopped if it lacks one required version, or no majority answers its rounds, for this long.
+# Requests without a token then time out.
 MAX_LAG_SECONDS = 2
 # Requests wait for a renewal during this much running time after the end of a lease. Later ones are refused at once.
 RENEWAL_TIMEOUT_SECONDS = 2
@@ -72,9 +72,11 @@ class RoundRunner:
         # Times every wait, but never the lease. `update_stop_reason` reads it periodically.
         self.running_clock = RunningClock(MAX_GAP_SECONDS, self._start_time)
         self._logged_reason: str | None = None
-        # On `running_clock`: the start of the first round since a majority last answered one, and the last times at
-        # which the predictor did not lag, and held a lease.
-        self._unanswered_since, self._current_time, self._held_time = math.inf, 0.0, -math.inf
+        # On `running_clock`: the start of the first round since a majority last answered one, and the last time at
+        # which the predictor held a lease.
+        self._unanswered_since, self._held_time = math.inf, -math.inf
+        # On that clock, by each required version that is not applied: when a round first found it.
+        self._lag_start_times: dict[int, float] = {}
         loader.progress_listeners.append(self.report_progress)
 
     def set_cluster_size(self, node_count: int, predictors_per_node: int) -> None:
@@ -195,6 +197,8 @@ class RoundRunner:
         self._unanswered_since = math.inf
         self._loader.apply_permitted_version()
         self._loader.revoke_blocking_pins(read_lease_clock())
+        if lease.required_version > lease.applied_version:
+            self._update_lag(self.running_clock.read_time(read_lease_clock()))
         has_admitted = lease.has_checked_since(round_.number - 1)
         if has_called_all and has_admitted and not had_admitted:
             replies = round_.replies.values()
@@ -210,21 +214,31 @@ class RoundRunner:
         for listener in self.finish_listeners:
             listener()
 
+    def _update_lag(self, running_time: float) -> bool:
+        """Return whether a version is overdue. A predictor that is always behind, but applies each in time, answers."""
+        lease = self._lease
+        # The time of the first load is no lag.
+        if lease.required_version <= lease.applied_version or not self._has_served:
+            self._lag_start_times.clear()
+            return False
+        start_times = {key: value for key, value in self._lag_start_times.items() if key > lease.applied_version}
+        self._lag_start_times = start_times
+        if not (is_overdue := running_time >= min(start_times.values(), default=math.inf) + MAX_LAG_SECONDS):
+            start_times.setdefault(lease.required_version, running_time)
+        return is_overdue
+
     def update_stop_reason(self) -> None:
         """Call this periodically."""
         lease, now = self._lease, read_lease_clock()
         running_time = self.running_clock.read_time(now)
-        # The time of the first load is no lag.
-        if lease.required_version <= lease.applied_version or not self._has_served:
-            self._current_time = running_time
-        has_lease, reason = lease.is_held(now), None
+        has_lease, has_overdue_version, reason = lease.is_held(now), self._update_lag(running_time), None
         if has_lease:
             self._held_time = running_time
         if is_cut_off := self._is_cut_off(running_time):
             reason = "no majority of the grantors answers"
         elif not has_lease:
             reason = lease.describe_lapse(self._loader.get_confirmed_version())
-        elif running_time >= self._current_time + MAX_LAG_SECONDS:
+        elif has_overdue_version:
             reason = "the version that the other predictors serve is not loaded"
         self._has_served |= has_lease
         if reason != self._logged_reason and (self._has_served or now > self._start_time + lease.lease_seconds):
