@@ -323,6 +323,7 @@ async def test_founding_plug_in_that_fails_its_background_checks_is_not_served(t
         plane.catalog = replace(plane.catalog, ensembles=(replace(ensemble, must_pass_checks=True),))
         assert (await running.predict_texts(min_version=plane.commit_version({}))).status == 503
         await wait_until(lambda: "shard_isolation" in str(predictor._loader.list_model_errors()))
+        assert "`expunge ensemble unpin default`" in str(predictor._loader.list_model_errors())
         assert not predictor.is_serving()
         plane.catalog = replace(plane.catalog, ensembles=(ensemble,))
         assert await wait_for_scores(running, min_version=plane.commit_version({})) == scores

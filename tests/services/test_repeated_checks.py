@@ -1,4 +1,4 @@
-"""A failure of the background checks counts only if no changed file explains it."""
+"""A failure of the background checks counts only if it repeats."""
 
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
@@ -11,9 +11,17 @@ from expunge.services.trainer import plug_in_runner
 
 @pytest.mark.parametrize(
     ("loaded_digests", "check_errors", "expected_error"),
-    [("a", [""], ""), ("aa", ["fails"], "fails"), ("abb", ["fails", ""], ""), ("abcde", ["fails"] * 3, "fails")],
+    [
+        ("a", [""], ""),
+        ("aa", ["fails", "fails"], "fails"),
+        ("aaa", ["fails", "", ""], ""),
+        ("aaa", ["fails", "", "fails"], "fails"),
+        ("abb", ["fails", "", ""], ""),
+        ("abbb", ["fails", "fails", "", ""], ""),
+        ("abc", ["fails"] * 3, "fails"),
+    ],
 )
-async def test_checks_are_repeated_if_the_fingerprint_has_changed(
+async def test_failure_of_the_checks_is_reported_only_if_it_repeats(
     monkeypatch, loaded_digests, check_errors, expected_error
 ):
     process, leader = AsyncMock(), AsyncMock()
@@ -21,6 +29,6 @@ async def test_checks_are_repeated_if_the_fingerprint_has_changed(
     fingerprints = [ModelFingerprint("", (("base", digest.encode()),), b"") for digest in loaded_digests]
     propose_pin = AsyncMock(side_effect=[(process, SimpleNamespace(fingerprint=item), None) for item in fingerprints])
     monkeypatch.setattr(plug_in_runner, "PlugInRunner", lambda *arguments: Mock(propose_pin=propose_pin))
-    await plug_in_runner.check_plug_in(SimpleNamespace(id=0), None, leader)
+    await plug_in_runner.check_plug_in(SimpleNamespace(id=0, name="default"), None, leader)
     assert [call.args[0].error for call in leader.call.await_args_list] == [expected_error]
     assert (propose_pin.await_count, process.call_in_thread.await_count) == (len(loaded_digests), len(check_errors))

@@ -124,8 +124,8 @@ class EnsembleManager:
         needs_checks = requires_checks(ensemble.specification, self._config)
         if needs_checks and ensemble.check_error:
             raise ConflictError(
-                f"in ensemble {name}, {ensemble.check_error}. To promote it anyway, set [serving]"
-                " allow_nonconforming_model = true on the nodes"
+                f"in ensemble {name}, {ensemble.check_error}. If the cause has ended, `expunge ensemble unpin {name}`"
+                " repeats the checks. To promote it anyway, set [serving] allow_nonconforming_model = true on the nodes"
             )
         if self._shards.pending_copy_counts[ensemble.id]:
             raise EnsembleBusyError(f"records are still being copied to ensemble {name}")

@@ -58,7 +58,8 @@ def _is_rejected(definition: EnsembleDefinition) -> bool:
 def _check_conformance(definition: EnsembleDefinition) -> None:
     if _is_rejected(definition):
         raise InvalidInputError(
-            f"{definition.check_error}. Create and promote an ensemble with a corrected plug-in, or set [serving]"
+            f"{definition.check_error}. If the cause has ended, `expunge ensemble unpin {definition.name}` repeats the"
+            " checks. Otherwise, create and promote an ensemble with a corrected plug-in, or set [serving]"
             " allow_nonconforming_model = true on the nodes"
         )
 

@@ -12,7 +12,7 @@ import threading
 from collections.abc import Iterator
 from concurrent.futures import CancelledError
 
-from expunge.catalog import EnsembleDefinition
+from expunge.catalog import EnsembleDefinition, ModelFingerprint
 from expunge.errors import ExpungeError, InvalidInputError
 from expunge.formats import ClusterIdentity
 from expunge.models.pins import add_pin, find_pin_error
@@ -43,9 +43,11 @@ START_TIMEOUT_SECONDS = 120
 # A promotion waits for the checks, so their first repeat is early.
 CHECK_RETRY_SECONDS = 1
 MAX_CHECK_RETRY_SECONDS = 60
-# A file that changes during the checks makes them fail. So a failure is repeated while a new process has another
-# fingerprint, but only this often, since that of a nonconforming plug-in may differ in each process.
-MAX_CHECK_REPEAT_COUNT = 2
+# A file that changes or is briefly missing makes the checks fail. So only the second failure with one fingerprint is
+# reported, or this many in all, since the fingerprint of a nonconforming plug-in may differ in each process.
+MAX_CHECK_FAILURE_COUNT = 3
+# After a failure, this many runs in a row must pass, because a nondeterministic plug-in may pass one by chance.
+CONFIRMING_PASS_COUNT = 2
 
 
 class UnusableModelError(InvalidInputError):
@@ -174,7 +176,8 @@ class PlugInJob:
 
 async def check_plug_in(ensemble: EnsembleDefinition, identity: ClusterIdentity, leader: LeaderCaller) -> None:
     """Run every conformance check in a further process, which no job waits for, and report the result."""
-    retry_seconds, repeat_count = CHECK_RETRY_SECONDS, 0
+    retry_seconds, required_pass_count = CHECK_RETRY_SECONDS, 1
+    failed_fingerprints: list[ModelFingerprint] = []
     while True:
         try:
             with contextlib.closing(PlugInRunner(ensemble, identity, leader)) as runner:
@@ -186,12 +189,17 @@ async def check_plug_in(ensemble: EnsembleDefinition, identity: ClusterIdentity,
                     raise
                 except PlugInError as error:
                     check_error = f"model {ensemble.specification.model.name} fails `expunge check-model`: {error}"
-            if check_error and repeat_count < MAX_CHECK_REPEAT_COUNT:
-                with contextlib.closing(PlugInRunner(ensemble, identity, leader)) as runner:
-                    _, reloaded_model, _ = await runner.propose_pin(ensemble)
-                if reloaded_model.fingerprint != model.fingerprint:
-                    repeat_count += 1
+            if not check_error:
+                required_pass_count -= 1
+                if required_pass_count > 0:
                     continue
+            elif (
+                model.fingerprint not in failed_fingerprints and len(failed_fingerprints) + 1 < MAX_CHECK_FAILURE_COUNT
+            ):
+                logger.warning("the plug-in of ensemble %s has failed its checks, which are repeated", ensemble.name)
+                failed_fingerprints.append(model.fingerprint)
+                required_pass_count = CONFIRMING_PASS_COUNT
+                continue
             await leader.call(ReportModelCheck(ensemble.id, check_error, model.fingerprint))
             return
         except (ExpungeError, OSError) as error:
