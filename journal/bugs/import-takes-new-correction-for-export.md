@@ -25,7 +25,7 @@ Comparing the spelling of the JSON with that of `export` was rejected, because `
 ## Cost
 
 A CSV or JSON export of 0.8.0 with such a correction has the same bytes as the harmful file, so that row is refused. It needs `--verbatim-ids`, or a real date.
-A Parquet export is still recognized by its metadata, which a program that changes a revision may keep.
+Parquet exports [got the same column later](import-trusts-edited-parquet-export.md).
 
 ## Tests
 

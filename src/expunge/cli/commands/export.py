@@ -1,6 +1,5 @@
 """`expunge export`."""
 
-import contextlib
 import functools
 import io
 import tempfile
@@ -38,6 +37,7 @@ DOWNLOAD_THREAD_COUNT = 3
 ROW_GROUP_BYTES = 32 * 1024**2
 USER_TEXT_SUFFIXES = (".json", ".jsonl", ".csv")
 UNSUPPORTED_SUFFIXES = (".xlsx", ".xls", ".html", ".pdf", ".zip")
+STORED_REVISION_FIELD = REVISION_FIELD.with_name(STORED_REVISION_COLUMN)
 
 
 def download_shard(client: Client, directory: Path, shard_index: int) -> BinaryIO:
@@ -52,6 +52,10 @@ class ExtraFieldsError(Exception):
     """A shard has records that the schema of the file cannot hold."""
 
 
+class StoredRevisionsError(Exception):
+    """A shard has a correction that an import accepts only with STORED_REVISION_COLUMN, which the file lacks."""
+
+
 def write_row_groups(file: BinaryIO, writer: pq.ParquetWriter) -> int:
     """Copy the Arrow stream in `file` to `writer`, and return its row count."""
     row_count = buffered_bytes = 0
@@ -62,6 +66,10 @@ def write_row_groups(file: BinaryIO, writer: pq.ParquetWriter) -> int:
             table = add_extra_columns(table)
         elif has_extra_values(table):
             raise ExtraFieldsError
+        if STORED_REVISION_COLUMN in writer.schema.names:
+            table = table.append_column(STORED_REVISION_FIELD, table["revision"])
+        elif _has_refusable_correction(table):
+            raise StoredRevisionsError
         batches += table.select(writer.schema.names).to_batches()
         row_count += len(batch)
         buffered_bytes += batch.nbytes
@@ -75,9 +83,9 @@ def write_row_groups(file: BinaryIO, writer: pq.ParquetWriter) -> int:
 
 def _has_refusable_correction(table: pa.Table) -> bool:
     """Return whether `table` has a correction with a placeholder id, or with a date before FIRST_CORRECTION_DAY."""
-    is_early = match_dates_before(table["created_at"], FIRST_CORRECTION_DAY)
-    is_placeholder = match_placeholders(table["record_id"])
-    return bool(((np.asarray(table["revision"]) > 0) & (is_placeholder | is_early)).any())
+    corrections = table.select(["record_id", "created_at"]).filter(np.asarray(table["revision"]) > 0)
+    is_early = match_dates_before(corrections["created_at"], FIRST_CORRECTION_DAY)
+    return bool((match_placeholders(corrections["record_id"]) | is_early).any())
 
 
 def write_user_records(table: pa.Table, path: Path, suffix: str) -> None:
@@ -85,8 +93,8 @@ def write_user_records(table: pa.Table, path: Path, suffix: str) -> None:
     table = add_revision_column(table)
     if table["label"].null_count and "labels" not in table.column_names:
         table = table.append_column(LABELS_FIELD, pa.nulls(len(table), LABELS_FIELD.type))
-    if suffix in USER_TEXT_SUFFIXES and _has_refusable_correction(table):
-        table = table.append_column(STORED_REVISION_COLUMN, table["revision"])
+    if _has_refusable_correction(table):
+        table = table.append_column(STORED_REVISION_FIELD, table["revision"])
     rows = table.to_pylist()
     undated_corrections = [row for row in rows if row["revision"] and row["created_at"] is None]
     if suffix not in USER_TEXT_SUFFIXES:
@@ -112,12 +120,15 @@ def export_shards(client: Client, path: Path, temporary_directory: Path) -> int:
     """Write the records of all shards to `path`, and return their number."""
     ensemble = client.get_specification().ensemble
     fields = [*get_record_schema(ensemble), REVISION_FIELD]
-    if not ensemble.label_names:
-        # Its records may still have the fields of other ensembles, even of deleted ones.
-        with contextlib.suppress(ExtraFieldsError):
+    extra_fields = list_extra_fields(has_text=not ensemble.feature_count)
+    fields += extra_fields if ensemble.label_names else []
+    while True:
+        try:
             return write_shards(client, path, temporary_directory, ensemble.shard_count, fields)
-    fields += list_extra_fields(has_text=not ensemble.feature_count)
-    return write_shards(client, path, temporary_directory, ensemble.shard_count, fields)
+        except ExtraFieldsError:  # The records have the fields of other ensembles, even of deleted ones.
+            fields += extra_fields
+        except StoredRevisionsError:
+            fields.append(STORED_REVISION_FIELD)
 
 
 def write_shards(

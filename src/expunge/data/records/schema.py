@@ -244,7 +244,7 @@ class _Converter:
         records = pa.Table.from_arrays(columns, schema=schema)
         if "revision" in self._table.schema.names:
             revisions = self._convert_revisions(records["record_id"])
-            if self._checks.is_ingest and not self._checks.keeps_undated and revisions.any():
+            if self._checks.is_ingest and revisions.any():
                 self._check_correction_dates(revisions > 0, records["created_at"])
             records = _append_revisions(records, revisions)
         converters = {
@@ -279,6 +279,11 @@ class _Converter:
         return dict(sorted(invalid_rows.items()))
 
     def _check_correction_dates(self, is_correction: np.ndarray, dates: pa.ChunkedArray) -> None:
+        if self._checks.keeps_undated:
+            if self._checks.is_export and not self._checks.keeps_corrections:  # The file may have been edited.
+                is_early = match_dates_before(dates, FIRST_CORRECTION_DAY)
+                self._reject_rows(is_correction & is_early, "created_at", CORRECTION_DATE_REASON)
+            return
         field = DATE_SPELLING_COLUMN if DATE_SPELLING_COLUMN in self._table.schema.names else "created_at"
         is_undated = match_undated_word(self._read_column(field, TIMESTAMP_TYPE, is_required=False))
         first_day = FIRST_REAL_DAY if self._checks.keeps_corrections else FIRST_CORRECTION_DAY

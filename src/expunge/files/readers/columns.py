@@ -28,7 +28,7 @@ SIMILAR_NAMES = {
 }
 _MAX_LISTED_COLUMNS = 20
 ESCAPE_MARKER = MARKER_PREFIX + ESCAPE_COLUMN
-# A user's export repeats `revision` in this column if it has a correction that an import would refuse as a new one.
+# An export repeats `revision` in this column if it has a correction that an import would refuse as a new one.
 STORED_REVISION_COLUMN = "stored_revision"
 STORED_REVISION_MARKER = MARKER_PREFIX + STORED_REVISION_COLUMN
 _EXPORT_MARKERS = (ESCAPE_MARKER, STORED_REVISION_MARKER)

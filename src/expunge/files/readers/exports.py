@@ -28,7 +28,7 @@ def is_user_export(block: ParsedBlock, table: pa.Table) -> bool:
 
 def has_stored_revisions(stored_revisions: pa.Array | None, table: pa.Table) -> bool:
     """Return whether each revision in `table` equals its STORED_REVISION_COLUMN, so that no correction is new."""
-    if stored_revisions is not None:
+    if stored_revisions is not None and "revision" in table.column_names:
         with suppress(pa.ArrowException):
             return bool(
                 table["revision"].cast(pa.int64()).equals(pa.chunked_array([stored_revisions.cast(pa.int64())]))
@@ -60,4 +60,4 @@ def read_export_checks(path: Path, checks: RecordChecks) -> RecordChecks:
     # The metadata survives a selection of columns, which may have dropped the dates.
     keeps_undated = is_marked and "created_at" in schema.names
     is_export = is_marked or DATED_EXPORT_METADATA.items() <= items
-    return checks._replace(is_export=is_export, keeps_undated=keeps_undated, keeps_corrections=is_export)
+    return checks._replace(is_export=is_export, keeps_undated=keeps_undated)

@@ -225,10 +225,10 @@ def _validate_block(
     checked_fields = [] if mapping.verbatim_ids or checks.is_export else list(ID_FIELDS)
     if checked_fields and is_user_export(block, table):
         # Any input can have a file or block of one user, so its user id is still compared with the others.
-        keeps_corrections = has_stored_revisions(stored_revisions, table)
-        checks, checked_fields = checks._replace(is_export=True, keeps_corrections=keeps_corrections), ["user_id"]
+        checks, checked_fields = checks._replace(is_export=True), ["user_id"]
     elif checked_fields and checks.is_ingest and is_string_column(table["user_id"]):
         errors |= dict.fromkeys(find_deleted_authors(table["user_id"]), ("user_id", DELETED_AUTHOR_REASON))
+    checks = checks._replace(keeps_corrections=checks.is_export and has_stored_revisions(stored_revisions, table))
     has_vectors = checks.is_export and ensemble.extra_feature_count and "features" in table.column_names
     if has_vectors and list_vector_lengths(table["features"]) - {ensemble.extra_feature_count}:
         # No cluster declares two lengths, so such an export could not be imported otherwise.
