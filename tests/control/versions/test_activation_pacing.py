@@ -121,3 +121,17 @@ def test_version_that_enforces_a_due_erasure_is_activated_during_an_interval():
         lambda activator: [create_starting_poll()], lambda version: min(version, 81) // 81 * 81
     )
     assert 10 in times
+
+
+@pytest.mark.parametrize(
+    ("failing_ensemble_id", "failing_version", "working_versions", "is_activated"),
+    [(0, 0, [10**6], True), (0, 0, [], True), (1, 0, [10**6], False), (0, 10**6, [0], False)],
+    ids=["minority loads", "all refuse", "unpromoted ensemble", "only refusing predictors load"],
+)
+def test_predictors_that_refuse_the_promoted_ensemble_do_not_decide_an_activation(
+    failing_ensemble_id, failing_version, working_versions, is_activated
+):
+    model_errors = ((failing_ensemble_id, "it differs from the pin"),)
+    polls = [create_version_poll(failing_version, name, model_errors=model_errors) for name in ("first", "second")]
+    polls += [create_version_poll(version, "working") for version in working_versions]
+    assert bool(list_activation_times(lambda activator: polls)) == is_activated

@@ -178,7 +178,11 @@ class VersionActivator:
         return bool(keys) and any(model.key in keys for _, model in self._list_replaced_models([self._active]))
 
     def is_version_loaded(self, version: int, predictor_count: int) -> bool:
-        return 2 * self._predictors.count_holders(version) >= predictor_count
+        """A predictor that already refuses the active version's ensemble does not count: no activation can stop it."""
+        refusing_polls = self._predictors.list_refusing_polls(get_promoted_id(self._active.header))
+        refusing_holder_count = sum(holds_version(poll, version) for poll in refusing_polls)
+        holder_count = self._predictors.count_holders(version) - refusing_holder_count
+        return 2 * holder_count >= predictor_count - len(refusing_polls)
 
     def _is_offer_unreadable(self, now: float) -> bool:
         """A predictor holds a version without its unpromoted ensembles, so their models do not count."""

@@ -58,6 +58,7 @@ class PredictorRegistry:
         # By the id of each predictor without a held poll, the time of its last reply. Oldest first.
         self._reply_times: dict[str, float] = {}
         self._with_unreadable_keys: dict[str, Predictor] = {}
+        self._with_model_errors: dict[str, Predictor] = {}
         # These count the serving predictors: by applied and loaded versions, by loaded prefetch number, and by URL.
         self._version_counts: dict[tuple[int, tuple[int, ...]], int] = {}
         self._prefetch_counts: dict[int, int] = {}
@@ -90,6 +91,10 @@ class PredictorRegistry:
             self._with_unreadable_keys[predictor_id] = predictor
         elif self._with_unreadable_keys:
             self._with_unreadable_keys.pop(predictor_id, None)
+        if predictor.poll.model_errors:
+            self._with_model_errors[predictor_id] = predictor
+        elif self._with_model_errors:
+            self._with_model_errors.pop(predictor_id, None)
 
     def _count_poll(self, poll: PollVersion, change: int) -> None:
         if poll.has_lease:
@@ -113,6 +118,7 @@ class PredictorRegistry:
             self._count_poll(predictor.poll, -1)
             self._reply_times.pop(predictor_id, None)
             self._with_unreadable_keys.pop(predictor_id, None)
+            self._with_model_errors.pop(predictor_id, None)
 
     def remove_timed_out_predictors(self, now: float) -> None:
         for predictor_id in self._find_silent_ids(now - PREDICTOR_TIMEOUT_SECONDS):
@@ -130,6 +136,11 @@ class PredictorRegistry:
     def list_serving(self) -> list[Predictor]:
         """One that is starting, or has lost its lease, delays no commit."""
         return [predictor for predictor in self._predictors.values() if predictor.is_serving]
+
+    def list_refusing_polls(self, promoted_id: int) -> list[PollVersion]:
+        """Return the polls of the predictors that have a lease, but cannot load the model of `promoted_id`."""
+        polls = (predictor.poll for predictor in self._with_model_errors.values())
+        return [poll for poll in polls if poll.has_lease and promoted_id in dict(poll.model_errors)]
 
     def is_majority_catching_up(self, promoted_id: int) -> bool:
         """Return whether more predictors lack a lease than have one.
