@@ -884,3 +884,7 @@ No program can decide these cases. Each entry has the argument.
 - [A NumPy table makes a PyTorch plug-in's predictions 300 times slower](bugs/models-array-hash-slows-predictions.md)
 - [An attribute in a slot gives one version two scores](bugs/models-slot-attribute-changes-scores.md)
 - [A series of short lags is reported as a stop of predictions](bugs/serving-short-lags-reported-as-a-stop.md)
+- [An edited Parquet export with a placeholder id removes records](bugs/import-trusts-edited-parquet-export.md)
+- [A file that is missing for 3 s stops a correct plug-in's predictions](bugs/models-missing-file-fails-checks.md)
+- [Predictor processes leave their counters in `/dev/shm`](bugs/predictor-counters-stay-in-shared-memory.md)
+- [Predictors that differ from the pin hold back acknowledgments](bugs/serving-refusing-predictors-block-activation.md)

@@ -1,4 +1,7 @@
-"""What a derived token may read, and what an item's result quotes."""
+"""What a derived token may read, what an item's result quotes, and what a stopped predictor leaves."""
+
+import hashlib
+from pathlib import Path
 
 import msgspec
 import pytest
@@ -11,6 +14,7 @@ from expunge.config import NamedToken
 from expunge.data.records.json_items import create_item_error, create_item_results
 from expunge.errors import ForbiddenError
 from expunge.services.authorization import Authorizer, compute_predictor_digests
+from tests.support.fake_serving import create_config, start_predictor
 
 TOKEN = "t" * 32
 
@@ -44,3 +48,16 @@ def test_only_a_misspelled_field_is_quoted(key, is_quoted):
         msgspec.convert({key: "message"}, RecordKey)
     item_error = create_item_error(0, str(error.value))
     assert (key[-5:] in item_error.reason, key[-5:] in item_error.field) == (is_quoted, is_quoted)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/predictor-counters-stay-in-shared-memory.md"
+)
+async def test_stopped_predictor_leaves_no_shared_memory_file(tmp_path):
+    config = create_config()
+    async with start_predictor(tmp_path, replace(config, serving=replace(config.serving, processes_per_node=2))):
+        pass
+    paths = list(Path("/dev/shm").glob(f"expunge-*-{hashlib.sha256(bytes(tmp_path)).hexdigest()[:16]}"))
+    for path in paths:
+        path.unlink()
+    assert paths == []
