@@ -888,3 +888,4 @@ No program can decide these cases. Each entry has the argument.
 - [A file that is missing for 3 s stops a correct plug-in's predictions](bugs/models-missing-file-fails-checks.md)
 - [Predictor processes leave their counters in `/dev/shm`](bugs/predictor-counters-stay-in-shared-memory.md)
 - [Predictors that differ from the pin hold back acknowledgments](bugs/serving-refusing-predictors-block-activation.md)
+- [A promise outdates a copied version, and the next copy starts late](bugs/serving-promise-outdates-a-copy.md)

@@ -37,7 +37,7 @@ and a starved one can take seconds, which is the probable cause. Now the next no
 | Three calls at most, two runs | 0 of 2,270; 0 of 2,276 | 1.91; 0.78 |
 | Five, one run | 0 of 2,288 | 1.69 |
 
-In the second of those runs, a copy took 0.14 s on average, and 8 of 262 took over 0.5 s. Why single requests still wait for over a second is not known. Every copy passes through a reducer, which is the busiest process then.
+In the second of those runs, a copy took 0.14 s on average, and 8 of 262 took over 0.5 s. The slowest requests [wait for slow nodes, and for two copies in a row](../bugs/serving-promise-outdates-a-copy.md).
 
 ## What it does not cover
 

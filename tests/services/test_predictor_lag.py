@@ -126,6 +126,33 @@ async def test_node_that_never_answers_does_not_delay_the_next_request_to_anothe
         await pair.check_reply(lagging)
 
 
+async def test_version_that_is_promised_during_a_fetch_is_fetched_without_a_delay(tmp_path, monkeypatch):
+    pair, call_reducer = Pair(tmp_path), ReducerClient.call_reducer
+    has_copy, has_promised = asyncio.Event(), asyncio.Event()
+
+    async def delay_copy(client, node, request):
+        reply = await call_reducer(client, node, request)
+        if isinstance(request, GetServedVersion) and reply:
+            has_copy.set()
+            await has_promised.wait()
+        return reply
+
+    monkeypatch.setattr(peer_versions, "FETCH_TIMEOUT_SECONDS", 600)
+    async with pair.start_predictors(wait_limits=WaitLimits(timeout_seconds=600)) as lagging:
+        monkeypatch.setattr(ReducerClient, "call_reducer", delay_copy)
+        monkeypatch.setattr(peer_versions, "HEDGE_SECONDS", 600)
+        pair.commit_version({0: 100}, is_late=True)
+        await has_copy.wait()
+        monkeypatch.setattr(peer_versions, "MIN_FETCH_DELAY_SECONDS", 600)
+        version, lease = pair.commit_version({1: 101}, is_late=True), lagging.predictor._lease
+        lagging.plane.activate_version(version, min_version=version)
+        request = asyncio.create_task(pair.check_reply(lagging))
+        await wait_until_async(lambda: lease.promised_version == version)
+        has_promised.set()
+        await wait_until_async(lease.has_kept_promise)
+        await request
+
+
 async def test_starting_predictor_gets_the_active_version_that_the_metadata_store_lacks(tmp_path):
     pair = Pair(tmp_path)
     async with pair.start_predictor(1):

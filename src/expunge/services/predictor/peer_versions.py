@@ -71,8 +71,11 @@ class PeerVersions:
             await asyncio.sleep(delay_seconds)
             if lease.select_proposal() >= version:
                 delay_seconds = max(DELAY_DECAY_RATIO * delay_seconds, MIN_FETCH_DELAY_SECONDS)
-            elif await self._fetch_version(version) and max((lease.applied_version, *lease.loaded_versions)) >= version:
+            elif await self._fetch_version(version) and (copied_version := self._get_highest_version()) >= version:
                 delay_seconds = MIN_FETCH_DELAY_SECONDS
+                # A promise that was made during the fetch keeps every request from using a lower version.
+                if copied_version < lease.promised_version:
+                    await self._fetch_version(lease.promised_version)
             else:
                 delay_seconds = min(2 * delay_seconds, MAX_FETCH_DELAY_SECONDS)
 
@@ -88,6 +91,9 @@ class PeerVersions:
                         del copy
                     continue
             await asyncio.sleep(POLL_RETRY_SECONDS)
+
+    def _get_highest_version(self) -> int:
+        return max((self._lease.applied_version, *self._lease.loaded_versions))
 
     def _is_enabled(self) -> bool:
         return self._loader.get_latest_version().catalog.cluster_version >= PEER_VERSIONS_CLUSTER_VERSION
