@@ -26,7 +26,7 @@ A constant tensor that has lost its sharing is hashed once, and then moves to su
 | 32 rows of a frozen parameter, through `.numpy()` | 0.2 ms | 52 ms | 0.9 ms |
 | The sum of the whole array | 9 to 13 ms | 215 ms | 51 ms |
 
-These are single runs of 20 calls on a shared machine. Read-only arrays were rejected: `torch.from_numpy` writes to them anyway, and a module with a scratch array would fail.
+The original case now takes 0.21 s for 50 texts, and starts in 17 s. The table has single runs of 20 calls on a shared machine. Read-only arrays were rejected: `torch.from_numpy` writes to them anyway, and a module with a scratch array would fail.
 
 ## Cost
 

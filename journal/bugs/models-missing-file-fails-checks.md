@@ -21,6 +21,8 @@ A failure is reported only if a second run fails with the same fingerprint, or t
 After a failure, two runs in a row must pass. With one, a plug-in that fails every second run would be refused with a probability of 25% instead of 50%; it is now 37.5%.
 The refusals of predictions and of a promotion name `expunge ensemble unpin`, which repeats the checks.
 
+A recovery does not set `must_pass_checks`, because its commit has a header and a catalog. On a real node whose metadata was deleted during the checks, `restore --from-disks` left it unset if 0.8.0 had founded the cluster, and set if 0.9.0 had.
+
 ## Cost
 
 A nonconforming plug-in is checked twice, so it is served, or its promotion waits, twice as long. A plug-in that fails only by chance is accepted more often.
