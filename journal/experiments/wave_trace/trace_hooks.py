@@ -385,7 +385,7 @@ def trace_predictor():
     for name in ("add_version", "prefetch_models"):
         observe_calls(f"services.predictor.versions:VersionLoader.{name}", record_values)
     loader = "services.predictor.ensemble_loader:EnsembleLoader"
-    trace_span(f"{loader}._finish_version", "loaded", lambda _, version, *__: (version.version,))
+    trace_span(f"{loader}._finish_version", "loaded", lambda _, pending, *__: (pending.version.version,))
     trace_span(f"{loader}._prefetch_ensemble", "prefetch")
     for name in ("load_ensemble", "_derive_ensemble", "_load_whole_sum"):
         trace_span(f"services.predictor.sum_loader:SumLoader.{name}", name.lstrip("_"), lambda *items: (len(items[1]),))
