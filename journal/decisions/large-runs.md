@@ -156,3 +156,8 @@ settled it, and the budget did not allow that.
 
 **The leader's zone cut off: 13.1 s.** On the same cluster, `repeat_waves.py` sent another uniform wave, and 16 of the 48 nodes were cut off between 0.4 and 1.8 s into it. No prediction failed or took over 0.5 s at the other 21 drivers, and the first one's history passed its checks.
 It is no valid result: there was no purge, comparison of scores or audit, and the load was only 31,000 predictions a second, because `prediction_load.py` divided my rate by the profile's number of drivers.
+
+## The eighth run
+
+**The question, written before it:** how long does the full profile take with one append, balanced pipelines, one last version and early sums, where does its time go now, and does it pass every check in two attempts?
+[The alternating runs](alternating-waves.md) had a fifth of the records and a quarter of the predictions, on smaller machines, and neither compared scores nor audited.
