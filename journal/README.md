@@ -889,3 +889,4 @@ No program can decide these cases. Each entry has the argument.
 - [Predictor processes leave their counters in `/dev/shm`](bugs/predictor-counters-stay-in-shared-memory.md)
 - [Predictors that differ from the pin hold back acknowledgments](bugs/serving-refusing-predictors-block-activation.md)
 - [A promise outdates a copied version, and the next copy starts late](bugs/serving-promise-outdates-a-copy.md)
+- [A sum that was copied for a peer stayed in memory if its reply failed](bugs/serving-failed-copy-stays-in-memory.md)

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from expunge.catalog import create_default_catalog
 from expunge.config import ClusterConfig, EnsembleConfig
+from expunge.errors import UnavailableError
 from expunge.formats import EARLIER_VERSIONS_KEY
 from expunge.models.checksums import compute_voter_checksum
 from expunge.models.registry import load_model
@@ -72,7 +73,7 @@ class Pair:
 @pytest.mark.parametrize("aggregation", ["mean_logit", "mean_probability"], ids=["fused", "unfused"])
 async def test_lagging_predictor_answers_while_the_metadata_store_elects_a_leader(tmp_path, aggregation):
     pair = Pair(tmp_path, aggregation)
-    async with pair.start_predictors() as lagging:
+    async with pair.start_predictors(wait_limits=WaitLimits()) as lagging:
         lagging.plane.is_leader_up = lagging.plane.is_store_up = False
         pair.commit_version({0: None})
         await pair.check_reply(lagging)
@@ -80,7 +81,7 @@ async def test_lagging_predictor_answers_while_the_metadata_store_elects_a_leade
 
 async def test_predictor_answers_while_only_its_own_sum_is_late(tmp_path):
     pair = Pair(tmp_path)
-    async with pair.start_predictors() as lagging:
+    async with pair.start_predictors(wait_limits=WaitLimits()) as lagging:
         pair.commit_version({0: 100}, is_late=True)
         await pair.check_reply(lagging)
         assert not lagging.predictor._loader._loaders[0]._running_loads
@@ -200,6 +201,28 @@ async def test_copy_is_not_served_without_the_grantors_and_is_released_with_its_
         pair.commit_version({0: None}, is_late=True)
         await pair.check_reply(lagging)
         await wait_until_async(lambda: copied_ensemble() is None)
+
+
+async def test_copy_is_released_if_its_reply_fails(tmp_path, monkeypatch):
+    class Stripes(list):
+        """A list itself has no weak references."""
+
+    pair, copies = Pair(tmp_path), []
+
+    async def fail_reply(request):
+        raise UnavailableError("the reducer has stopped")
+
+    async def encode_sum():
+        copies.append(weakref.ref(stripes := Stripes()))
+        return stripes
+
+    async with pair.start_predictor(1) as running:
+        await pair.check_reply(running)
+        monkeypatch.setattr(running.predictor._loader, "encode_applied_sum", encode_sum)
+        monkeypatch.setattr(pair.relays[pair.config.cluster.nodes[1].get_port("reducer")], "forward_reply", fail_reply)
+        request = asyncio.create_task(pair.request_copy())
+        await wait_until_async(lambda: copies and copies[0]() is None)
+        request.cancel()
 
 
 async def test_predictor_without_a_lease_sends_no_version(tmp_path):

@@ -86,9 +86,10 @@ class PeerVersions:
             if self._is_enabled() and (node := reducers.nodes.get(self._node_name)):
                 with contextlib.suppress(ExpungeError):
                     if forwarded := await reducers.call_reducer(node, PollVersionRequests()):
-                        copy = await self._copy_version(forwarded.request)
-                        await reducers.call_reducer(node, SendServedVersion(forwarded.request_id, copy))
-                        del copy
+                        # No variable holds the copy, whose sum must leave the memory with its version (P8).
+                        await reducers.call_reducer(
+                            node, SendServedVersion(forwarded.request_id, await self._copy_version(forwarded.request))
+                        )
                     continue
             await asyncio.sleep(POLL_RETRY_SECONDS)
 
