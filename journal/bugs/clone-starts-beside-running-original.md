@@ -19,7 +19,7 @@ The clone has the location in the archive's claim, as a snapshot of the original
 A controller records the kernel's boot id and its network namespace on its disk. If they have changed, a start from rest writes a challenge into the archive, and waits 7 s.
 A running leader lists the challenges every 3 s, and answers each. After an answer, the start is refused with `identity_conflict`, unless its own cluster has elected a leader meanwhile.
 
-No fix is possible while the original is stopped or cut off from the archive: the clone and a rollback then have the same disks and the same archive.
+No fix is possible if the original is stopped or cut off from the archive at the clone's start: the clone and a rollback then have the same disks and the same archive.
 The check also omits empty disks, disks that last ran 0.8.0, and a clone that includes the machine's memory.
 
 ## Rejected options

@@ -16,7 +16,7 @@ The machine has the same files as at a first deployment.
 
 ## Partial fix
 
-A machine founds no cluster while a mount point at or above the archive's directory is in `/etc/fstab`, and is not mounted. `--skip-archive-check` overrides that.
+A machine founds no cluster while [the deepest mount point](fstab-check-misjudges-mounts.md) at or above the archive's directory is in `/etc/fstab`, and is not mounted. `--skip-archive-check` overrides that.
 
 ## What remains
 

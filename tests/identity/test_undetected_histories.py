@@ -1,14 +1,18 @@
-"""Starts and restores that miss another history of their cluster."""
+"""Starts, restores and leaders that miss another history of their cluster."""
 
 import shutil
 from contextlib import suppress
 
 import pytest
 
+from expunge.control import events
 from expunge.errors import UnavailableError
+from expunge.formats import EPOCH_SHIFT
+from expunge.services.controller.archive_client import RollbackSuspectedError
 from expunge.storage.archive import used_directories
 from tests.identity.test_other_histories import move_from_unmounted_archive, open_session, permits_acknowledgments
 from tests.identity.test_starts import start_with_erasure
+from tests.support import identities
 from tests.support.identities import Disks
 
 
@@ -33,6 +37,40 @@ async def test_new_machine_founds_no_cluster_below_a_missing_mount_of_its_fstab(
     assert not list(tmp_path.glob("archive/*"))
     mounts_path.write_text(row)
     assert await Disks(settings).start_cluster() == set()
+
+
+@pytest.mark.parametrize(
+    ("location", "fstab_paths", "mounted_paths", "expected_path"),
+    [
+        ("mnt/archive", ["mnt", "mnt/archive"], ["mnt/archive"], None),
+        ("mnt/archive", ["mnt", "mnt/archive"], ["mnt"], "mnt/archive"),
+        ("link/archive", ["link/archive"], [], "mnt/archive"),
+        ("link/archive", ["link/archive"], ["mnt/archive"], None),
+        ("link/archive", ["mnt/archive"], [], "mnt/archive"),
+        ("mnt/archive", ["link/archive"], [], "mnt/archive"),
+        ("mnt/archive", ["link"], [], "mnt"),
+    ],
+)
+def test_deepest_resolved_mount_point_decides(
+    tmp_path, monkeypatch, location, fstab_paths, mounted_paths, expected_path
+):
+    (root := tmp_path.resolve()).joinpath("mnt").mkdir()
+    (root / "link").symlink_to("mnt")
+    for name, paths in (("FSTAB_PATH", fstab_paths), ("MOUNTS_PATH", mounted_paths)):
+        (root / name).write_text("".join(f"server:/export {root / path} nfs\n" for path in paths))
+        monkeypatch.setattr(used_directories, name, root / name)
+    settings = identities.create_settings(str(root / location), "abc")
+    assert used_directories.find_missing_mount(settings) == (expected_path and root / expected_path)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/leader-misses-second-archive-writer.md")
+async def test_leader_stops_writing_an_archive_that_has_another_writer(create_settings):
+    await (disks := Disks(create_settings("abc"))).start_cluster()
+    session = await open_session(disks)
+    await disks.archive.write_watermark(1 << EPOCH_SHIFT)
+    await disks.erase_user("other writer")
+    with suppress(RollbackSuspectedError):
+        assert not isinstance(await session.execute_command(events.WriteArchiveVersion(2)), events.ArchiveUpdated)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/restore-misses-archive-without-pointer.md")

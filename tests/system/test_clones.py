@@ -5,8 +5,9 @@ import shutil
 
 import pytest
 
+from expunge import Client
 from expunge.cluster.temporary import TemporaryCluster
-from expunge.errors import NotFoundError
+from expunge.errors import NotFoundError, UnavailableError
 from expunge.services.controller.clone_check import BOOT_ID_FILE_NAME
 from tests.support.waiting import wait_until
 from tests.system.test_cluster_identity import count_suppressed_records
@@ -49,8 +50,16 @@ def test_clone_starts_only_once_its_original_has_stopped(original_and_clone):
     path.write_bytes(b"another machine")
     clone.start()
     wait_until(lambda: "identity_conflict" in list_problem_codes(clone))
+    description = clone.read_description()
+    client = Client(description.gateway_urls, description.token, timeout_seconds=5)
+    with client, pytest.raises(UnavailableError):
+        client.erase(["trial"])
     purge_user_without_records(original, "u2")
     clone.stop()
+    original.stop()
+    original.start()  # A start applies every erasure that the archive has.
+    purge_user_without_records(original, "u4")
+    assert count_suppressed_records(original, "trial") == 0
     original.stop()
     clone.start()  # It is now a rollback of the original on a rebooted machine.
     purge_user_without_records(clone, "u3")

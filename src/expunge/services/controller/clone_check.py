@@ -32,6 +32,8 @@ class CloneCheck:
         self._client = client
         self._path = Path(client.settings.node_directory, BOOT_ID_FILE_NAME)
         self._is_required = False
+        # After one answer, a missing one means only that the original is cut off or has no leader.
+        self._is_answered = False
         try:
             self._is_required = self._path.read_bytes() != read_boot_id()
         except OSError:
@@ -44,11 +46,12 @@ class CloneCheck:
         if not self._is_required or stored is None or not judge_claim(local, stored).permits_writes:
             return
         for archive in search.list_last_archives():
-            if await archive.challenges.send_challenge(check_election):
+            if self._is_answered or await archive.challenges.send_challenge(check_election):
+                self._is_answered = True
                 raise IdentityConflictError(
                     f'the cluster "{stored.cluster_id}" already runs on this ledger archive, so these disks are its'
                     " clone. Delete them, because their erasures would reach the original. For a test, run"
-                    " `expunge restore --copy`"
+                    " `expunge restore --copy`. If the original has stopped for good, restart this node"
                 )
         self._is_required = False
         self._record_boot_id()

@@ -16,6 +16,8 @@ from expunge.storage.archive.backends import ArchiveFiles
 ANSWER_INTERVAL_SECONDS = 3
 ANSWER_TIMEOUT_SECONDS = 7
 _POLL_SECONDS = 0.25
+# No poll counts for more of the timeout, because a stalled archive also keeps the leader from answering.
+_MAX_COUNTED_POLL_SECONDS = 0.75
 _ANSWER_SUFFIX = "_answer"
 
 
@@ -30,15 +32,20 @@ class ChallengeDirectory:
         """Return whether a leader has answered. `check_election` raises once the caller's own cluster has one."""
         nonce, loop = secrets.token_hex(16), asyncio.get_running_loop()
         await self._files.write_file(key := f"{self._directory}/{nonce}", b"")
-        deadline = loop.time() + ANSWER_TIMEOUT_SECONDS
+        waited_seconds = 0.0
         try:
             while True:
-                is_expired = loop.time() >= deadline
-                is_answered = nonce + _ANSWER_SUFFIX in await self._files.list_names(self._directory)
+                start_time = loop.time()
+                names = await self._files.list_names(self._directory)
                 await check_election()
-                if is_answered or is_expired:
-                    return is_answered
+                if nonce + _ANSWER_SUFFIX in names:
+                    return True
+                if nonce not in names:  # An absent directory lists as empty.
+                    raise UnavailableError(f"the challenge {key} has disappeared; is the directory mounted?")
+                if waited_seconds >= ANSWER_TIMEOUT_SECONDS:
+                    return False
                 await asyncio.sleep(_POLL_SECONDS)
+                waited_seconds += min(loop.time() - start_time, _MAX_COUNTED_POLL_SECONDS)
         finally:
             with contextlib.suppress(UnavailableError):  # A bucket's policy may forbid deletions.
                 await self._files.delete_files([key, key + _ANSWER_SUFFIX])

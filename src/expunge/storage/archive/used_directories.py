@@ -38,19 +38,23 @@ def has_used_archive_directory(settings: ProcessSettings) -> bool:
 
 
 def find_missing_mount(settings: ProcessSettings) -> Path | None:
-    """Return a mount point at or above the archive's directory that `/etc/fstab` has, and that is not mounted."""
+    """Return the deepest mount point at or above the archive's directory, if it is in `/etc/fstab` and not mounted."""
     if not isinstance(location := settings.config.cluster.ledger_archive, str):
         return None
     try:
-        missing_paths = _read_mount_points(FSTAB_PATH) - _read_mount_points(MOUNTS_PATH)
+        mounted_paths = _read_mount_points(MOUNTS_PATH)
+        # The kernel lists resolved paths. Those need no access, which would block on a stalled mount.
+        other_paths = _read_mount_points(FSTAB_PATH) - mounted_paths
+        mount_points = mounted_paths | {Path(os.path.realpath(path)) for path in other_paths if path.is_absolute()}
     except OSError:
         return None
     directory = Path(os.path.realpath(location))
-    return next((path for path in (directory, *directory.parents[:-1]) if path in missing_paths), None)
+    deepest_path = next((path for path in (directory, *directory.parents[:-1]) if path in mount_points), None)
+    return None if deepest_path in mounted_paths else deepest_path
 
 
 def _read_mount_points(table_path: Path) -> set[Path]:
-    """The table has octal escapes for white space. No path is accessed, because a mount may be stalled."""
+    """The table has octal escapes for white space."""
     rows = (line.split() for line in table_path.read_text(errors="surrogateescape").splitlines())
     fields = (row[1] for row in rows if len(row) > 1 and not row[0].startswith("#"))
     return {Path(re.sub(r"\\([0-7]{3})", lambda match: chr(int(match[1], 8)), field)) for field in fields}
