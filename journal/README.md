@@ -874,7 +874,6 @@ No program can decide these cases. Each entry has the argument.
 - [A plug-in with its own option `base` never gets a leader](bugs/plug-in-with-base-option-never-leads.md)
 - [A founding plug-in that fails its background checks is still served](bugs/models-nonconforming-founder-is-served.md)
 - [An item's result quotes an unknown key](bugs/item-result-quotes-unknown-key.md)
-- [A running leader does not notice another writer in its archive](bugs/leader-misses-second-archive-writer.md)
 - [A clone's trial erasures reach its running original](bugs/clone-starts-beside-running-original.md)
 - [A surviving disk that starts after 32 further leaders loses its records](bugs/sweep-forgets-old-attempt-ranges.md)
 - [`restore --replace` misses a member that joined during an outage of the archive](bugs/replacement-misses-later-member.md)
@@ -890,3 +889,5 @@ No program can decide these cases. Each entry has the argument.
 - [Predictors that differ from the pin hold back acknowledgments](bugs/serving-refusing-predictors-block-activation.md)
 - [A promise outdates a copied version, and the next copy starts late](bugs/serving-promise-outdates-a-copy.md)
 - [A sum that was copied for a peer stayed in memory if its reply failed](bugs/serving-failed-copy-stays-in-memory.md)
+- [The check of `/etc/fstab` misjudges nested mounts and symbolic links](bugs/fstab-check-misjudges-mounts.md)
+- [A refused clone starts after a short outage of the archive](bugs/refused-clone-starts-after-archive-outage.md)
