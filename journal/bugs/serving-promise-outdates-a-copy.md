@@ -32,6 +32,9 @@ The five next longest waits, of 0.8 to 1 s, had one copy each. They consist of t
 If a copy is below the promised version, the next fetch starts at once. That removes only the third row. The others remain: a shorter delay or more concurrent calls would add copies
 where CPU time or the links are already short, and without the promise every acknowledgment would wait for the slowest predictor.
 
+In one run with the fix, none of 2,269 requests failed, and the case did not occur, so only the test shows the gain. The slowest request still took 1.2 s: 0.25 s of delay, 0.6 s in
+which four nodes sent no copy, and 0.35 s for the copy of the fifth.
+
 ## Cost
 
 At most one earlier copy for each promise.

@@ -34,6 +34,9 @@ check falls between them. Real predictors check four times a second, and a strea
 Each required version is timed from the first round that finds it. The predictor counts as stopped once one of them is 2 s old and not applied, which is when a request without a
 token times out.
 
+With the fix, a run on the busy machine still reported four predictors, and six had lacked a version for 2.5 s. The traced one had waited 1.4 s for a poll's reply, where a real
+predictor asks for a copy after 0.15 s. A run with less load reported none, and its longest lag was 0.5 s.
+
 ## Cost
 
 A real stop is reported up to 0.25 s later.
