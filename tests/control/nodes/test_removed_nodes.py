@@ -25,3 +25,15 @@ def test_node_that_was_paused_before_its_removal_is_named_until_the_timeout(monk
     driver.advance_time(2)
     driver.replace_leader()
     assert driver.machine.removed_nodes.list_running_names() == ()
+
+
+def test_node_that_was_paused_before_a_failover_and_removed_after_it_is_named_until_the_timeout():
+    driver, name = ControlDriver(), NODES[2].name
+    driver.sweep_nodes()
+    driver.replace_leader()
+    driver.advance_time(30)
+    assert driver.machine.removed_nodes.list_running_names() == ()
+    driver.run_iteration(RemoveNode(name))
+    assert driver.machine.removed_nodes.list_running_names() == (name,)
+    driver.advance_time(REMOVED_NODE_TIMEOUT_SECONDS - 29)
+    assert driver.machine.removed_nodes.list_running_names() == ()

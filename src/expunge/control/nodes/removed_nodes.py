@@ -30,7 +30,8 @@ class RemovedNodeTracker:
         self._predictors = predictors
         self._saved_names = next(load_values(stored, RUNNING_REMOVED_NAMES_KEY, tuple[str, ...]), ())
         # By node name, when it last had a predictor. Members are included, because a paused node can be removed.
-        self._seen_times = dict.fromkeys(self._saved_names, now)
+        # The previous leader's times are not stored, so any member may have had one until this term began.
+        self._seen_times = dict.fromkeys((*self._saved_names, *membership.members), now)
         self._sample_time = -math.inf
 
     def list_running_names(self) -> tuple[str, ...]:
