@@ -12,6 +12,7 @@ from expunge.protocol import ChangeQuorum, RemoveNode
 from expunge.services.controller import quorum_driver
 from expunge.services.controller.quorum_driver import QuorumDriver
 from expunge.services.controller.quorum_probe import PROBE_TIMEOUT_SECONDS
+from expunge.storage.archive.location import create_quorum_location
 from expunge.storage.quorum_view import QUORUM_KEY
 from expunge.transport.rpc import RpcPool
 from tests.storage.metadata.test_commit_log import FaultyStore
@@ -81,3 +82,63 @@ async def test_reverted_addition_for_a_removed_member_waits_for_the_timeout_and_
     assert await plan_replacement() is None
     clock.monotonic.return_value = cluster.replacement_timeout_seconds
     assert await plan_replacement() == QuorumChange("add", NODES[4])
+
+
+def prepare_replacement(tmp_path, monkeypatch, archive):
+    """Return a driver and its machine. The member "a" is silent, and has been removed from the cluster."""
+    config = create_config(cluster=ClusterConfig(nodes=NODES[:3], metadata="sqlite"))
+    settings = ProcessSettings(
+        role="controller", node=NODES[1], node_directory=str(tmp_path), config=config, secrets=SECRETS
+    )
+
+    async def call_peer(pool, host, port, request, timeout_seconds):
+        if port == NODES[0].get_port("supervisor"):
+            raise UnavailableError(f"{port=} did not answer")
+        return SimpleNamespace(node_name=NODES[port // 1000 - 1].name)
+
+    monkeypatch.setattr(RpcPool, "call", call_peer)
+    monkeypatch.setattr(quorum_driver, "find_archive", archive.find_archive)
+    membership = Mock(
+        list_storage_nodes=lambda: NODES[1:],
+        list_running_members=lambda now: [Mock(record=Mock(node=node)) for node in NODES[1:]],
+        is_removed=lambda name: name == "a",
+    )
+    machine = Mock(membership=membership, seat_disks=Mock(get_required_generation=lambda: 0))
+    machine.versions.header.version = 0
+    return QuorumDriver(settings, FaultyStore()), machine
+
+
+@pytest.mark.parametrize("fault", ["absent", "unreachable", "read_only"])
+async def test_silent_member_is_removed_only_while_the_archive_can_record_its_successor(tmp_path, monkeypatch, fault):
+    archive = AsyncMock()
+    archive.find_archive.return_value = None if fault == "absent" else archive
+    archive.find_archive.side_effect = UnavailableError("no answer") if fault == "unreachable" else None
+    archive.write_probe.side_effect = UnavailableError("read-only") if fault == "read_only" else None
+    driver, machine = prepare_replacement(tmp_path, monkeypatch, archive)
+    await driver.handle_removal(RemoveNode("a"), machine, AsyncMock())
+    assert driver.get_progress().quorum.change is None
+    archive.find_archive.return_value = archive
+    archive.find_archive.side_effect = archive.write_probe.side_effect = None
+    await driver.handle_removal(RemoveNode("a"), machine, AsyncMock())
+    assert driver.get_progress().quorum.change == QuorumChange("remove", NODES[0])
+
+
+OUTAGE_FAILURE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/archive-outage-interrupts-replacement.md"
+)
+
+
+@pytest.mark.parametrize("has_outage", [False, pytest.param(True, marks=OUTAGE_FAILURE)])
+async def test_started_replacement_ends_with_three_members(tmp_path, monkeypatch, has_outage):
+    archive = AsyncMock()
+    archive.find_archive.return_value = archive
+    driver, machine = prepare_replacement(tmp_path, monkeypatch, archive)
+    archive.read_claim.side_effect = lambda: Mock(location=create_quorum_location(driver.get_progress().quorum, ()))
+    for name in ("find_ledger_blocker", "find_service_blocker"):
+        monkeypatch.setattr(quorum_driver, name, lambda *_: None)
+    await driver.handle_removal(RemoveNode("a"), machine, AsyncMock())
+    if has_outage:
+        archive.find_archive.side_effect = UnavailableError("no answer")
+    for _ in range(10):
+        await driver._run_step(machine, *await driver._read_quorum())
+    assert driver.get_progress().quorum.members == NODES[1:4]

@@ -38,7 +38,7 @@ from expunge.storage.archive.records import create_archive_record
 from expunge.storage.archive.search import find_archive
 from expunge.storage.ledger.protocol import GetLedgerReport
 from expunge.storage.metadata.interface import MetadataStore
-from expunge.storage.quorum_view import QUORUM_KEY, ExchangeQuorum, SupervisorReport, open_quorum_view
+from expunge.storage.quorum_view import QUORUM_KEY, ExchangeQuorum, QuorumView, SupervisorReport, open_quorum_view
 from expunge.transport.secrets_file import create_internal_pool
 
 if TYPE_CHECKING:
@@ -50,6 +50,14 @@ CALL_TIMEOUT_SECONDS = 2
 CLAIM_TIMEOUT_SECONDS = 10
 STEP_INTERVAL_SECONDS = 0.1
 IDLE_INTERVAL_SECONDS = 5
+
+
+async def read_stored_quorum(store: MetadataStore, view: QuorumView) -> bytes | None:
+    """Return the stored value, after `view` has adopted its record."""
+    (data,) = await store.read([QUORUM_KEY])
+    if data is not None:
+        view.adopt_quorum(msgspec.json.decode(data, type=Quorum))
+    return data
 
 
 class QuorumDriver:
@@ -224,6 +232,14 @@ class QuorumDriver:
                 claim = await archive.read_claim() if archive else None
         return claim is not None and replace(claim.location, other_nodes=()) == create_quorum_location(quorum, ())
 
+    async def _is_archive_writable(self) -> bool:
+        with contextlib.suppress(UnavailableError, TimeoutError):
+            async with asyncio.timeout(CLAIM_TIMEOUT_SECONDS):
+                if archive := await find_archive(self._settings, create_archive_record(self._settings)):
+                    await archive.write_probe()
+                    return True
+        return False
+
     async def _commit_replacement(self, machine: ControlMachine, stored_data: bytes | None, quorum: Quorum) -> bool:
         """Return whether the planner had a record to commit."""
         if self._settings.is_local_cluster or not self._cluster.replacement_timeout_seconds:
@@ -238,6 +254,10 @@ class QuorumDriver:
                 removed_names = [node.name for node in quorum.members if membership.is_removed(node.name)]
                 nodes = membership.list_storage_nodes()
                 next_quorum = self._planner.plan_change(quorum, reports, nodes, running_nodes, now, removed_names)
+                # The successor's addition needs the archive. Until then, a member that returns must keep its seat.
+                opens_vacancy = next_quorum.vacancy and next_quorum.change and next_quorum.change.action == "remove"
+                if opens_vacancy and not await self._is_archive_writable():
+                    return False
             if next_quorum != quorum:
                 await self._commit_quorum(stored_data, next_quorum)
         return next_quorum != quorum
@@ -280,10 +300,7 @@ class QuorumDriver:
 
     async def _read_quorum(self) -> tuple[bytes | None, Quorum]:
         """Return the stored value and the current record. After a restore, only the nodes may still have that."""
-        (data,) = await self._store.read([QUORUM_KEY])
-        if data is not None:
-            self._view.adopt_quorum(msgspec.json.decode(data, type=Quorum))
-        return data, self._view.get_quorum()
+        return await read_stored_quorum(self._store, self._view), self._view.get_quorum()
 
     async def _commit_quorum(self, stored_data: bytes | None, quorum: Quorum) -> None:
         writes = {QUORUM_KEY: msgspec.json.encode(quorum)}
