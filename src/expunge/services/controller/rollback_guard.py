@@ -26,6 +26,7 @@ from expunge.services.controller.clone_check import CloneCheck
 from expunge.services.controller.incarnation import claim_archives
 from expunge.services.controller.object_inventory import collect_inventory
 from expunge.services.controller.previous_members import list_unconfirmed_members
+from expunge.services.controller.quorum_driver import read_stored_quorum
 from expunge.services.controller.version_reservation import VersionReservation, plan_reservation
 from expunge.services.identity import create_identity
 from expunge.storage.archive.ledger_archive import LedgerArchive
@@ -81,7 +82,7 @@ class RollbackGuard:
         """
         self._unreserved_archive, self.archived_statuses = None, []
         if not self.is_at_rest and not self.suspects_rollback:
-            self._check_membership()
+            await self._check_membership()
             return position
         # The archives are read before the position is confirmed, so they cannot be ahead merely of an outdated read.
         search = await self._find_archives()
@@ -110,11 +111,15 @@ class RollbackGuard:
         self.is_at_rest = self._unreserved_archive is not None
         return log.position
 
-    def _check_membership(self) -> None:
-        """The archive's claim may lack a joining or leaving node, so a replacement has not waited for its stop."""
-        quorum, name = open_quorum_view(self._settings).get_quorum(), self._settings.node.name
-        if quorum.change and quorum.change.node.name == name and quorum.change.node not in quorum.members:
-            raise UnavailableError(f"{name} is no member of the quorum, so it does not take over")
+    async def _check_membership(self) -> None:
+        """The archive's claim may lack a node that is no member, so a replacement has not waited for its stop.
+
+        A node that was paused or cut off has missed its removal, so its own record of the quorum does not suffice.
+        """
+        view, node = open_quorum_view(self._settings), self._settings.node
+        await read_stored_quorum(self._store, view)
+        if node not in view.get_quorum().members:
+            raise UnavailableError(f"{node.name} is no member of the quorum, so it does not take over")
 
     async def _check_previous_members(self, search: ArchiveSearch) -> bool:
         """Return whether they have joined this quorum. Unless the operator has declared a move, wait until they do."""
