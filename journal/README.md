@@ -251,6 +251,7 @@ before the split into subpackages.
 
 ## Open bugs
 
+- [An outage of the archive that begins during a replacement leaves two members](bugs/archive-outage-interrupts-replacement.md)
 - [Repeated pauses during an outage of the archive shorten leases](bugs/serving-pauses-in-outage.md)
 - [An outage that ends during a reset costs a healthy unpromoted shard its checkpoints](bugs/jobs-outage-ends-during-reset.md)
 - [One input can restart a plug-in on every predictor](bugs/serving-fatal-input-restarts-plug-in.md)
@@ -891,3 +892,6 @@ No program can decide these cases. Each entry has the argument.
 - [A sum that was copied for a peer stayed in memory if its reply failed](bugs/serving-failed-copy-stays-in-memory.md)
 - [The check of `/etc/fstab` misjudges nested mounts and symbolic links](bugs/fstab-check-misjudges-mounts.md)
 - [A refused clone starts after a short outage of the archive](bugs/refused-clone-starts-after-archive-outage.md)
+- [A former member that missed its removal revives a replaced original](bugs/former-member-revives-replaced-original.md)
+- [An automatic replacement in an outage of the archive shrinks the quorum to two](bugs/replacement-in-archive-outage-leaves-two-members.md)
+- [`wait-secrets` omits a node that was paused before a failover and removed after it](bugs/wait-secrets-misses-node-paused-before-failover.md)
