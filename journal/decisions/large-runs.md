@@ -161,3 +161,8 @@ It is no valid result: there was no purge, comparison of scores or audit, and th
 
 **The question, written before it:** how long does the full profile take with one append, balanced pipelines, one last version and early sums, where does its time go now, and does it pass every check in two attempts?
 [The alternating runs](alternating-waves.md) had a fifth of the records and a quarter of the predictions, on smaller machines, and neither compared scores nor audited.
+
+### A crash of all nodes under load
+
+**The question, written before it, with the same cluster still running:** 0.8.0 [served nothing after a restart](../bugs/serving-saturated-reducers-never-finish.md) on 45 machines for as long as records and erasures arrived. The fixes have run only on 12 local nodes.
+How soon do the predictors of 48 cold reducers answer?
