@@ -229,6 +229,7 @@ before the split into subpackages.
 
 - [The goals of 0.2.0](decisions/goals-0.2.0.md)
 - [The goals of 0.3.0](decisions/goals-0.3.0.md)
+- [The goals of 0.8.0](decisions/goals-0.8.0.md)
 - [The baseline](decisions/baseline.md)
 - [Wave recovery speed](decisions/wave-recovery-speed.md)
 - [The full profile on separate machines](decisions/full-scale.md)
@@ -285,6 +286,7 @@ before the split into subpackages.
 - [A third copy that is still being written makes the health `degraded`](bugs/status-copy-in-flight-degrades.md)
 - [On a slow link, a replaced node's trainers delay its readiness](bugs/store-trainers-delay-catch-up.md)
 - [A restore revives erased users while `archive_pointer_missing` lasts](bugs/restore-misses-archive-without-pointer.md)
+- [After a crash of 48 nodes, predictions return only after 52 s](bugs/serving-cold-start-takes-a-minute.md)
 
 ## Stated limits
 

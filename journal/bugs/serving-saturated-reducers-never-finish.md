@@ -39,6 +39,7 @@ The report of those took 35 s, because two substitutes had to confirm each, and 
 | All, on 5 CPUs, three runs from the same disks | 27, 23 and 29 s, which is 13 to 18 s after the leader's first answer |
 
 The last line's disks lacked 234 models. After a planned restart with 1,024 shards, every predictor answered 5.8 s after the leader.
+[On 48 machines with 4,096 shards](../decisions/large-runs.md#a-crash-of-all-nodes-under-load), the predictors answered 52 s after the start, which is 35 s after the leader.
 
 ## Cost
 

@@ -87,3 +87,8 @@ The direct reads of the scrub did not show in a wave's stores: 26 and 23 ms in 0
 | The whole job as native code, from the manifest to the report | 25 ms | A second implementation of reading, matching and checkpoints, on which every erasure depends. |
 
 Even the first, the second and the last together would leave about 1.7.
+
+## On separate machines
+
+In [the full run](large-time-breakdown.md#the-third-traced-run), a uniform job with its trainer and stores took 2.9 times its kernel, as in 0.8.0. With new accounts, recomputed checkpoints about doubled the kernels' small total,
+and the last jobs still waited for slow machines. That run had no control, so the timeout's net gain remains unknown.

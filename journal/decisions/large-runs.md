@@ -162,7 +162,34 @@ It is no valid result: there was no purge, comparison of scores or audit, and th
 **The question, written before it:** how long does the full profile take with one append, balanced pipelines, one last version and early sums, where does its time go now, and does it pass every check in two attempts?
 [The alternating runs](alternating-waves.md) had a fifth of the records and a quarter of the predictions, on smaller machines, and neither compared scores nor audited.
 
+005614ab, 163 core-hours with the next section, and the 22 drivers of 28 with the least steal time. The hosts took 15 to 21% of the nodes' CPU time in the waves, and up to 59% on some. The import took 316 s.
+
+**It was complete, and failed one check, so it is no valid result for the target.** Four of the drivers had 19,084 predictions over 1 s, of about 135 million, and the slowest took 1.6 s. None failed, and none of those periods needed a third attempt.
+In each, the driver's host took 2.5 to 4.8 CPU-seconds a second from it, and it sent its requests up to 0.7 to 1.35 s late. No period was within a wave's recovery, and the other 18 drivers had no late prediction, so I blame the drivers.
+Choosing them by eight seconds of steal time does not prevent that. Recall stayed above 99%, the record count and the scores were right, and all 4,096 audits matched.
+
+| 500,000 accounts | New | Adjacent | Uniform |
+|---|---|---|---|
+| **Recovery**, s | 6.2 | **8.6** | 7.5 |
+| Purged, s | 36 | 107 | 151 |
+| One erasure acknowledged, p50, s: before the wave; in it | 0.77; 1.16 | 1.39; 2.20 | 0.89; 1.69 |
+| The other drivers' first attempts: failed; the slowest, s | 875; 5.5 | 0; 4.3 | 0; 4.8 |
+
+**The worst wave took as long as in the seventh run**, on machines with about the same kernel time and more steal time. Only [the alternating runs](alternating-waves.md) compare the releases. [The breakdown](large-time-breakdown.md#the-third-traced-run) has the phases.
+I did not trace the failed and slow first attempts. No budget was left for another run, or for a lost zone.
+
 ### A crash of all nodes under load
 
 **The question, written before it, with the same cluster still running:** 0.8.0 [served nothing after a restart](../bugs/serving-saturated-reducers-never-finish.md) on 45 machines for as long as records and erasures arrived. The fixes have run only on 12 local nodes.
 How soon do the predictors of 48 cold reducers answer?
+
+SIGKILL hit every node at once, and all were started again 2 s later. The load went on: 15,000 records, 3.5 erasures and about 250,000 predictions a second. The page caches survived. It is one run.
+
+| From the start of the nodes | s |
+|---|---|
+| The roles' processes run | 9 to 10 |
+| A leader; it acknowledges the erasures that had waited | 17; 20 |
+| **Half of the predictors answer; all** | **52; 53** |
+
+So the cluster now returns by itself, but **misses the target of 20 s**. The first sum took 35 s after the leader, where 12 local nodes needed 13 to 18 s. Meanwhile reducers logged that they avoided many others as slow, and the leader committed about
+ten versions a second. I did not find which of those costs the time. The load generator had all its answers again within 2 s.

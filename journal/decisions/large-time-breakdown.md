@@ -123,11 +123,67 @@ The limit includes those repeated jobs, which are 5 to 9%.
 **Why the last were last.** Slots hardly wait for the leader now: 3% of a uniform wave, down from 27%. Instead, several of the last machines are those that lost 38 to 58% of their CPU time to the host, and ended with jobs that they had received 1.5 to 2 s before. The
 others ran jobs that were dispatched late. With new accounts, the last jobs again waited for checkpoints on other machines.
 
+In that run's uniform wave, the jobs took 5.3 s, the end 2.0 s and the admission 0.9 s. The last models took two versions, with a commit of 26,000 keys, and the ledger's appends followed each other.
+
+## The third traced run
+
+005614ab, on other machines again, with [one append](one-append.md), [balanced pipelines](balanced-pipelines.md), [one last version](wave-end.md) and [early sums](last-sum.md). It is one run, and [failed the check of predictions' latency](large-runs.md#the-eighth-run).
+A uniform job's kernel took 69 ms, against 74 and 51 before.
+
+| | New | Adjacent | Uniform |
+|---|---|---|---|
+| **Recovery, on the client's clock** | **6.2** | **8.6** | **7.5** |
+| CPU-seconds of the kernels; of the jobs' threads with them; of the trainers' event loops and the stores | 30; 145; 124 | 308; 762; 165 | 311; 733; 160 |
+| **The limit** | **0.5** | **1.6** | **1.6** |
+| Recovery over the limit | 12 | 5.4 | 4.7 |
+| The limit as the earlier runs counted it, from today's cost of a job | 1.8 | 3.6 | 3.5 |
+
+**How the limit is counted now.** The kernels and [the bytes that a job must read, verify and checkpoint](job-fixed-costs.md) are 1.4 times the kernels' time, on the 355 cores that the predictions leave: 0.1, 1.2 and 1.2 s. The admission needs
+about 0.2 s, to hash 50,000 ids at each gateway, and for one append and one commit. The end needs about 0.2 s, for the four hops of a sum, a commit, a round of leases and a write to the archive. Those two are estimates. It assumes no steal time.
+
+| Phase: half of the machines; 90%; the last | New | Adjacent | Uniform |
+|---|---|---|---|
+| First job received | 0.57; 0.59; 0.64 | 1.44; 1.46; 1.48 | 0.75; 0.77; 0.79 |
+| Last job ended | 3.08; 3.73; 4.27 | 5.98; 6.30; 6.47 | 4.82; 5.05; 5.22 |
+| Last version committed, at the leader | 4.83 | 7.07 | 6.29 |
+| Last version applied | 4.99; 5.10; 5.24 | 7.20; 7.28; 7.46 | 6.45; 6.50; 6.80 |
+| Enforced; acknowledged, at the leader | 5.25; 6.07 | 7.38; 8.33 | 6.85; 7.20 |
+| From the last job to the enforcement; in the second run | 1.0; 2.3 | 0.9; 1.4 | 1.6; 1.8 |
+| From the last job to the acknowledgment; in the second run | 1.8; 2.6 | 1.9; 1.6 | 2.0; 2.0 |
+
+| Until 90% of the machines had ended their jobs | New | Adjacent | Uniform |
+|---|---|---|---|
+| **A slot:** computing | 10% | 31% | 37% |
+| Runnable without a core | 11% | 26% | 30% |
+| Waiting for the admission, before its first job | 15% | 23% | 15% |
+| Waiting for the leader to take its report and send a job | 7% | 5% | 7% |
+| Waiting for writes to other processes and machines, with their disks | 16% | 2% | 3% |
+| Waiting for tombstones; for remote reads | 5%; 5% | 1%; 0% | 1%; 0% |
+| No job left for it | 30% | 3% | 3% |
+| Other: its own disk, the host, or a lock | 1% | 10% | 4% |
+| **A core:** busy; taken by the host; idle with disk I/O pending; idle | 44; 18; 1; 37% | 61; 15; 3; 21% | 67; 16; 1; 17% |
+| **A disk:** busy; MB/s read. **A link:** MB/s sent | 21%; 13; 23 | 20%; 74; 13 | 21%; 29; 15 |
+| **The leader's thread:** running; runnable | 68; 12% | 57; 27% | 57; 26% |
+
+| Single requests, ms: p50; p99 | New | Adjacent | Uniform |
+|---|---|---|---|
+| A prediction of the first driver, in the wave | 5; 205 | 15; 215 | 25; 230 |
+| The p99 of its first attempts | 222 | 249 | 275 |
+| One erasure acknowledged, in the wave (the slowest of 21 to 30) | 1,159; 1,932 | 2,197; 3,837 | 1,689; 2,670 |
+| A job's CPU time | 26; 188 | 181; 285 | 171; 284 |
+| A job from its dispatch to its trainer | 151; 410 | 166; 392 | 178; 378 |
+| A job's report, until answered | 358; 761 | 422; 783 | 355; 655 |
+| A predictor's load of a whole sum | 398; 783 | 370; 751 | 467; 1,354 |
+
+**Why the last were last.** In the two full waves, the machines now end together: the last is 0.4 to 0.5 s after the median one, whatever its steal time, and 3% of the slots' time has no job left, where 12 to 16% had. With new accounts, 90% of the
+results had arrived after 2.3 s, and the rest took 2 s more. Those jobs had mostly been moved, and waited for checkpoints on slow machines or recomputed them: the kernels took 30 CPU-seconds, where the last slices need about 15.
+
 ## What stands in the way
 
-A uniform wave takes 2.3 times its limit. In the order of their size:
+A uniform wave takes 4.7 times its limit. In the order of their size:
 
-1. **The jobs, 5.3 s.** Slots are computing or runnable for 59% of the time until the 90%, and a fifth of the cores' time is idle, much of it before the first job and after a machine's last. The kernel is 44% of a job's CPU time, and the host takes 13% of the cores.
-2. **The end, 2.0 s, where the roofline has 0.5.** In all three waves the last models took two versions: 2,467 and 382 in the uniform one. The first costs the leader's one thread 0.3 s and its commit of 26,000 keys 0.2 s. The second was committed 0.9 s after the last job.
-   The median predictor loaded it 0.6 s later, and the slowest 1.0 s. A whole sum took twice as long as in the first run, which is more than the machines explain; I did not find why.
-3. **The admission, 0.9 s, where the roofline has 0.5.** Its ledger appends take about 0.2 s each and follow each other, and no job was dispatched before the last had ended.
+1. **The jobs, 4.4 s, where the limit has 1.2.** The machines are busy. A job with its trainer and stores is still 2.9 times its kernel, and [no single step of the rest is large](job-fixed-costs.md#what-stands-in-the-way). The host takes a sixth of the cores. In the adjacent wave, the first
+   to read whole shards after the import, a machine read 74 MB/s from its disk.
+2. **The end, 1.8 to 2.0 s, where the limit has 0.2.** The one last commit takes the leader's thread 0.6 to 1.0 s, and the sum beside it about as long, since it needs the slowest machine. That machine's predictor follows up to 0.35 s after the median one.
+   **From the enforcement to the acknowledgment took 0.35 to 0.95 s**, against about 0.25 s in the earlier runs. The wave's record must reach the archive then, and the bucket was one small machine. I did not find the cause. In the alternating runs that step took 0.11 to 0.15 s in both releases.
+3. **The admission, 0.6 to 1.4 s, where the limit has 0.2.** The adjacent wave's lists became two entries, although all ten reached their gateways within 0.05 s, and no job started before the second. The leader's machine lost a third of its CPU time then.

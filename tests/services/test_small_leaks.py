@@ -1,6 +1,7 @@
 """What a derived token may read, what an item's result quotes, and what a stopped predictor leaves."""
 
 import hashlib
+import sys
 from pathlib import Path
 
 import msgspec
@@ -50,6 +51,7 @@ def test_only_a_misspelled_field_is_quoted(key, is_quoted):
     assert (key[-5:] in item_error.reason, key[-5:] in item_error.field) == (is_quoted, is_quoted)
 
 
+@pytest.mark.skipif(sys.platform != "linux", reason="only Linux keeps the counters in /dev/shm")
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="journal/bugs/predictor-counters-stay-in-shared-memory.md"
 )
