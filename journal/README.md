@@ -269,7 +269,6 @@ before the split into subpackages.
 - [One new machine beside an unmounted archive founds its cluster again](bugs/new-machine-misses-unmounted-archive.md)
 - [Exports, large ingests, gRPC calls and waves take gigabytes without a refusal](bugs/memory-has-no-bound.md)
 - [A running leader does not notice another writer in its archive](bugs/leader-misses-second-archive-writer.md)
-- [After hundreds of medium lists, each leader stalls and is deposed](bugs/leader-stalls-on-purged-lists.md)
 - [The health raises four false alarms](bugs/health-raises-false-alarms.md)
 - [Ledgers that cannot write are `healthy`](bugs/health-misses-unwritable-ledger.md)
 - [A cut link between two followers is `healthy`, and the leader's node may stop](bugs/health-misses-link-between-followers.md)
@@ -287,6 +286,7 @@ before the split into subpackages.
 - [On a slow link, a replaced node's trainers delay its readiness](bugs/store-trainers-delay-catch-up.md)
 - [A restore revives erased users while `archive_pointer_missing` lasts](bugs/restore-misses-archive-without-pointer.md)
 - [After a crash of 48 nodes, predictions return only after 52 s](bugs/serving-cold-start-takes-a-minute.md)
+- [Predictor processes leave their counters in `/dev/shm`](bugs/predictor-counters-stay-in-shared-memory.md)
 
 ## Stated limits
 
@@ -297,7 +297,6 @@ No program can decide these cases. Each entry has the argument.
 
 ## Fixed bugs
 
-- [After hundreds of medium lists, each leader stalls and is deposed](bugs/leader-stalls-on-purged-lists.md)
 - [A refused token can show as a lost connection](bugs/rpc-refusal-is-lost-in-a-reset.md)
 - [A node that waits for its bucket can abort at SIGTERM](bugs/waiting-node-aborts-at-sigterm.md)
 - [A node without the base founds the cluster, which then has no base](bugs/node-without-base-founds-cluster.md)
@@ -888,7 +887,6 @@ No program can decide these cases. Each entry has the argument.
 - [A series of short lags is reported as a stop of predictions](bugs/serving-short-lags-reported-as-a-stop.md)
 - [An edited Parquet export with a placeholder id removes records](bugs/import-trusts-edited-parquet-export.md)
 - [A file that is missing for 3 s stops a correct plug-in's predictions](bugs/models-missing-file-fails-checks.md)
-- [Predictor processes leave their counters in `/dev/shm`](bugs/predictor-counters-stay-in-shared-memory.md)
 - [Predictors that differ from the pin hold back acknowledgments](bugs/serving-refusing-predictors-block-activation.md)
 - [A promise outdates a copied version, and the next copy starts late](bugs/serving-promise-outdates-a-copy.md)
 - [A sum that was copied for a peer stayed in memory if its reply failed](bugs/serving-failed-copy-stays-in-memory.md)
@@ -897,3 +895,4 @@ No program can decide these cases. Each entry has the argument.
 - [A former member that missed its removal revives a replaced original](bugs/former-member-revives-replaced-original.md)
 - [An automatic replacement in an outage of the archive shrinks the quorum to two](bugs/replacement-in-archive-outage-leaves-two-members.md)
 - [`wait-secrets` omits a node that was paused before a failover and removed after it](bugs/wait-secrets-misses-node-paused-before-failover.md)
+- [After hundreds of medium lists, each leader stalls and is deposed](bugs/leader-stalls-on-purged-lists.md)

@@ -41,6 +41,14 @@ class VirtualTimeLoop(asyncio.SelectorEventLoop):
         selector.select = self._advance_time
         super().__init__(selector)
 
+    def run_in_executor(self, executor, function, *arguments):
+        """A thread has no virtual time, so its function runs at once."""
+
+        async def call_function():
+            return function(*arguments)
+
+        return call_function()
+
     def _advance_time(self, timeout):
         self._now += timeout
         return []
