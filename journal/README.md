@@ -896,3 +896,4 @@ No program can decide these cases. Each entry has the argument.
 - [An automatic replacement in an outage of the archive shrinks the quorum to two](bugs/replacement-in-archive-outage-leaves-two-members.md)
 - [`wait-secrets` omits a node that was paused before a failover and removed after it](bugs/wait-secrets-misses-node-paused-before-failover.md)
 - [After hundreds of medium lists, each leader stalls and is deposed](bugs/leader-stalls-on-purged-lists.md)
+- [With an old uvloop, the SDK could close another file's descriptor](bugs/sdk-old-uvloop-closes-descriptor-twice.md)
