@@ -897,3 +897,4 @@ No program can decide these cases. Each entry has the argument.
 - [`wait-secrets` omits a node that was paused before a failover and removed after it](bugs/wait-secrets-misses-node-paused-before-failover.md)
 - [After hundreds of medium lists, each leader stalls and is deposed](bugs/leader-stalls-on-purged-lists.md)
 - [With an old uvloop, the SDK could close another file's descriptor](bugs/sdk-old-uvloop-closes-descriptor-twice.md)
+- [A burst of connections is refused at half of the limit](bugs/listener-counts-opening-connections-twice.md)

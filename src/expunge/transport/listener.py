@@ -13,7 +13,7 @@ import math
 import select
 import socket
 import ssl
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 
 from expunge.transport.listen_reports import report_listening
 
@@ -39,8 +39,8 @@ def _has_hung_up(connection: socket.socket) -> bool:
 class Listener:
     """Listens from its construction until `close`.
 
-    If `is_shared`, other processes may listen on the same port. `count_free_slots` returns how many more connections
-    the server takes; further ones are closed without a response.
+    If `is_shared`, other processes may listen on the same port. The server keeps its open connections' protocols in
+    `connections`. Beyond `max_connection_count`, a connection is closed without a response.
     """
 
     def __init__(
@@ -50,15 +50,17 @@ class Listener:
         port: int,
         tls_context: ssl.SSLContext | None,
         is_shared: bool = False,
-        count_free_slots: Callable[[], float] = lambda: math.inf,
+        connections: Collection[object] = (),
+        max_connection_count: float = math.inf,
         max_accept_count: int = MAX_ACCEPTS_PER_ITERATION,
     ) -> None:
         self._create_connection = create_connection
-        self._count_free_slots = count_free_slots
+        self._connections = connections
+        self._max_connection_count = max_connection_count
         self._max_accept_count = max_accept_count
         self._tls_context = tls_context
         self._loop = asyncio.get_running_loop()
-        self._opening_tasks: set[asyncio.Task[None]] = set()
+        self._opening_protocols: dict[asyncio.Task[None], asyncio.BaseProtocol] = {}
         family, _, _, _, address = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0]
         self._socket = socket.create_server(address, family=family, backlog=BACKLOG, reuse_port=is_shared)
         self._socket.setblocking(False)
@@ -77,6 +79,9 @@ class Listener:
             self._loop.add_reader(self._socket.fileno(), self._accept_connections)
 
     def _accept_connections(self) -> None:
+        # A protocol enters `connections` a few iterations before its task ends.
+        opening_count = sum(protocol not in self._connections for protocol in self._opening_protocols.values())
+        free_count = self._max_connection_count - len(self._connections) - opening_count
         for _ in range(self._max_accept_count):
             try:
                 connection, _ = self._socket.accept()
@@ -87,18 +92,20 @@ class Listener:
                 self._loop.remove_reader(self._socket.fileno())
                 self._loop.call_later(ACCEPT_RETRY_SECONDS, self._resume_accepting)
                 return
-            if len(self._opening_tasks) >= self._count_free_slots() or (self._tls_context and _has_hung_up(connection)):
+            if free_count <= 0 or (self._tls_context and _has_hung_up(connection)):
                 connection.close()
                 continue
-            task = self._loop.create_task(self._open_connection(connection))
-            self._opening_tasks.add(task)
-            task.add_done_callback(self._opening_tasks.discard)
+            free_count -= 1
+            protocol = self._create_connection()
+            task = self._loop.create_task(self._open_connection(connection, protocol))
+            self._opening_protocols[task] = protocol
+            task.add_done_callback(self._opening_protocols.pop)
 
-    async def _open_connection(self, connection: socket.socket) -> None:
+    async def _open_connection(self, connection: socket.socket, protocol: asyncio.BaseProtocol) -> None:
         timeout_seconds = HANDSHAKE_TIMEOUT_SECONDS if self._tls_context else None
         # The client may disconnect or fail the TLS handshake.
         with contextlib.suppress(OSError):
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             await self._loop.connect_accepted_socket(
-                self._create_connection, connection, ssl=self._tls_context, ssl_handshake_timeout=timeout_seconds
+                lambda: protocol, connection, ssl=self._tls_context, ssl_handshake_timeout=timeout_seconds
             )

@@ -45,7 +45,8 @@ class _Server(uvicorn.Server):
             config.host,
             config.port,
             config.ssl,
-            count_free_slots=lambda: limits.max_connection_count - len(connections),
+            connections=connections,
+            max_connection_count=limits.max_connection_count,
         )
 
     async def shutdown(self, sockets: list[socket.socket] | None = None) -> None:

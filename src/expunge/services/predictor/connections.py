@@ -72,9 +72,6 @@ class HttpServer:
     def create_connection(self) -> "HttpConnection":
         return HttpConnection(self)
 
-    def count_free_slots(self) -> int:
-        return self.limits.max_connection_count + MAX_REFUSED_CONNECTION_COUNT - len(self.connections)
-
     def enforce_timeouts(self, elapsed_seconds: float) -> None:
         for connection in list(self.connections):
             connection.enforce_timeouts(elapsed_seconds)

@@ -26,7 +26,7 @@ from expunge.services.grantor.client import GrantorCaller, GrantorClient
 from expunge.services.identity import create_identity
 from expunge.services.leader_client import LeaderCaller
 from expunge.services.predictor.batcher import PredictionBatcher, WaitLimits
-from expunge.services.predictor.connections import HttpLimits, HttpServer
+from expunge.services.predictor.connections import MAX_REFUSED_CONNECTION_COUNT, HttpLimits, HttpServer
 from expunge.services.predictor.ensemble_loader import LoaderResources
 from expunge.services.predictor.metrics import PredictorMetrics
 from expunge.services.predictor.page_reader import PageReader
@@ -160,7 +160,8 @@ class Predictor:
         host = self._settings.get_listen_host()
         if serves_grpc(self._settings):  # The supervisor takes the report of the HTTP port for both.
             await self._start_grpc_server()
-        listener = Listener(http.create_connection, host, port, tls_context, is_shared, http.count_free_slots)
+        max_count = http.limits.max_connection_count + MAX_REFUSED_CONNECTION_COUNT
+        listener = Listener(http.create_connection, host, port, tls_context, is_shared, http.connections, max_count)
         try:
             async with self._tasks:
                 self._rounds.start_renewals()
