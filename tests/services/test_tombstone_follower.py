@@ -323,3 +323,16 @@ async def test_starting_processes_of_a_node_read_the_missing_entries_once(ledger
     leader = SimpleNamespace(call=AsyncMock(return_value=ledger.append_entries(6)))
     await asyncio.gather(*(TombstoneFollower(ledger, KEY, str(tmp_path)).catch_up(leader) for _ in range(4)))
     assert ledger.read_count == 6
+
+
+@pytest.mark.parametrize("known_count", [0, 1], ids=["first entries", "later entries"])
+async def test_wave_for_an_unlisted_shard_is_shared_through_files_at_once(ledger, tmp_path, monkeypatch, known_count):
+    monkeypatch.setattr(tombstone_follower, "MAX_UNMERGED_TOMBSTONES", 8)
+    monkeypatch.setattr(tombstone_follower, "MAX_PRIVATE_ENTRIES", 100)
+    follower = TombstoneFollower(ledger, KEY, str(tmp_path))
+    await follower.load_index(ledger.append_entries(known_count))
+    index = await follower.load_index(ledger.append_entries(15))
+    assert index.head == ledger.heads[-1]
+    assert all(map(tombstone_files.is_run_mapped, follower.runs))
+    await start_process(ledger, tmp_path)
+    assert ledger.read_count == 0

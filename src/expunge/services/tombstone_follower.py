@@ -29,6 +29,7 @@ import pyarrow as pa
 from expunge.data.tombstones.index import TombstoneIndex, check_entries, compute_user_hashes
 from expunge.data.tombstones.listed_shards import is_shard_listed
 from expunge.data.tombstones.runs import (
+    RunHeader,
     TombstoneRun,
     create_partial_run,
     create_run,
@@ -56,7 +57,8 @@ MAX_SELECTED_USERS = 50_000
 MAX_DIRECT_ENTRIES = 16_384
 # Entries are read from the ledger into runs of about this size, which bounds the memory of a rebuild.
 MAX_READ_BYTES = 4 * 1024**2
-# Up to this many tombstones are written only once they are merged, so that a wave is not written twice.
+# Up to this many tombstones are written only once they are merged, so that a wave is not written twice. A process that
+# would hold more in private memory moves them to files at once.
 MAX_UNMERGED_TOMBSTONES = 600_000
 # The holder of the directory's lock counts as frozen once it has changed no file for this long.
 LOCK_TIMEOUT_SECONDS = 5
@@ -176,21 +178,31 @@ class TombstoneFollower:
 
     async def _extend_runs(self, head: LedgerHead) -> list[TombstoneRun]:
         """Return the part of `runs` that is on the chain of `head`, followed by the rest of that chain."""
-        new_runs, known_sequence = [], self._get_head().sequence
+        new_runs, known_sequence, last_head = [], self._get_head().sequence, head
+        # If this is negative, the files could not be written, and a further try would read every entry again.
+        available_count = MAX_UNMERGED_TOMBSTONES - sum(
+            header.tombstone_count for header in self._list_private_headers()
+        )
         while (known_runs := self._select_runs(head)) is None:
             # If the chain has forked, the sequence of the fork is not known, so whole pages are read.
             new_runs.append(await self._read_run(known_sequence if head.sequence > known_sequence else 0, head))
             head = new_runs[-1].header.parent
+            if self._directory and 0 <= available_count < sum(run.header.tombstone_count for run in new_runs):
+                new_runs.clear()
+                return await self._store_runs(self._directory, last_head)
         # A merge would copy a mapped run into private memory.
         kept_count = max((count for count, run in enumerate(known_runs, 1) if is_run_mapped(run)), default=0)
         groups = group_runs_for_merging(known_runs[kept_count:] + new_runs[::-1])
         return known_runs[:kept_count] + await asyncio.to_thread(list, map(merge_runs, groups))
 
+    def _list_private_headers(self) -> list[RunHeader]:
+        return [run.header for run in self.runs if not is_run_mapped(run)]
+
     def _start_flush_if_due(self) -> None:
         if self._flush is not None and self._flush.done():
             flush, self._flush = self._flush, None
             flush.result()
-        headers = [run.header for run in self.runs if not is_run_mapped(run)]
+        headers = self._list_private_headers()
         entry_count = sum(header.head.sequence - header.parent.sequence for header in headers)
         tombstone_count = sum(header.tombstone_count for header in headers)
         is_due = entry_count > MAX_PRIVATE_ENTRIES or tombstone_count > MAX_PRIVATE_TOMBSTONES
@@ -229,7 +241,7 @@ class TombstoneFollower:
         self, directory: TombstoneDirectory, head: LedgerHead, *, should_store: bool
     ) -> list[TombstoneRun]:
         """Return runs that hold the chain through `head`, oldest first. What no file holds is read from the ledger."""
-        runs: list[TombstoneRun] = []
+        runs, last_head = list[TombstoneRun](), head
         # The other processes take a new file as the sign that this one makes progress.
         read_count, progress_deadline = 0, time.monotonic() + LOCK_TIMEOUT_SECONDS / 2
         while head.sequence > 0:
@@ -237,6 +249,9 @@ class TombstoneFollower:
             if run is None:
                 run = await self._read_run(directory.find_last_sequence(head.sequence - 1), head)
                 read_count += run.header.tombstone_count
+                if not should_store and read_count > MAX_UNMERGED_TOMBSTONES:
+                    runs.clear()
+                    return await self._store_runs(directory, last_head)
                 if should_store and (read_count > MAX_UNMERGED_TOMBSTONES or time.monotonic() > progress_deadline):
                     run = await asyncio.to_thread(directory.store_run, run)
             runs.append(run)
