@@ -258,8 +258,6 @@ before the split into subpackages.
 - [One input can restart a plug-in on every predictor](bugs/serving-fatal-input-restarts-plug-in.md)
 - [An authority expires without a warning, and a new certificate warns at once](bugs/tls-misjudges-expiry.md)
 - [A node accepts TLS files that it or its clients cannot use](bugs/tls-accepts-unusable-files.md)
-- [A build or checkpoints take the disk reserve, and a full bucket is never swept](bugs/store-full-space-stops-purges.md)
-- [`lost+found` keeps a store from starting](bugs/store-fails-on-lost-and-found.md)
 - [After a few short jobs, the status underestimates a slow wave](bugs/status-underestimates-slow-wave.md)
 - [A first import serves a model of few records without a notice](bugs/status-omits-partial-first-training.md)
 - [One worker's bad link holds back erasures, and drops healthy shards](bugs/serving-workers-outvote-nodes.md)
@@ -898,3 +896,6 @@ No program can decide these cases. Each entry has the argument.
 - [After hundreds of medium lists, each leader stalls and is deposed](bugs/leader-stalls-on-purged-lists.md)
 - [With an old uvloop, the SDK could close another file's descriptor](bugs/sdk-old-uvloop-closes-descriptor-twice.md)
 - [A burst of connections is refused at half of the limit](bugs/listener-counts-opening-connections-twice.md)
+- [`lost+found` keeps a store from starting](bugs/store-fails-on-lost-and-found.md)
+- [A build or checkpoints take the disk reserve, and a full bucket is never swept](bugs/store-full-space-stops-purges.md)
+- [After a promotion, every trainer holds a whole wave in private memory](bugs/trainers-hold-wave-in-private-memory.md)

@@ -1,6 +1,6 @@
 # `lost+found` keeps a store from starting
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -12,13 +12,11 @@ With `objects` on its own ext4 disk, a store that was not root failed with `Perm
 
 ## Cause
 
-`ObjectDisk.scan_files` and `list_changed_groups` list every subdirectory.
+`ObjectDisk.scan_files` and `list_changed_groups` listed every subdirectory.
 
-## Proposed fix
+## Fix
 
-Skip the directories whose names cannot be groups.
-
-No fix was attempted, for lack of time.
+Both skip the directories whose names cannot be groups. No key can name a file in one, so no sweep misses an object. It costs nothing.
 
 ## Tests
 

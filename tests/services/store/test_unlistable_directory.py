@@ -3,12 +3,9 @@
 import os
 from contextlib import closing, suppress
 
-import pytest
-
 from expunge.services.store.object_disk import ObjectDisk
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/store-fails-on-lost-and-found.md")
 def test_scan_skips_a_directory_that_is_no_group(tmp_path, monkeypatch):
     def scan_as_other_user(path, scan_directory=os.scandir):
         if str(path).endswith("lost+found"):

@@ -9,14 +9,14 @@ import asyncio
 import contextlib
 import time
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Awaitable, Callable, Iterable, Iterator
 from pathlib import Path
 
 from expunge.errors import NotFoundError, UnavailableError
 from expunge.services.readiness import Readiness
 from expunge.services.store.late_uploads import LateUploads
 from expunge.services.store.references import References, get_group
-from expunge.storage.bucket.objects import SAFETY_CHECK_INTERVAL_SECONDS, Bucket
+from expunge.storage.bucket.objects import SAFETY_CHECK_INTERVAL_SECONDS, Bucket, ProbeRefusedError
 from expunge.storage.disk.durability import sync_path
 from expunge.storage.objects.files import KEY_PATTERN
 from expunge.storage.objects.interface import check_digest
@@ -53,6 +53,8 @@ class BucketDirectory:
         self._is_closed = False
         self._uploads: dict[asyncio.Task[None], str] = {}
         self._listed_node_names: set[str] = set()
+        # The bucket has refused the probe of the listing that is due, and has been listed without one.
+        self._is_listed_without_probe = False
 
     def open(self) -> None:
         with contextlib.suppress(FileNotFoundError):
@@ -93,29 +95,43 @@ class BucketDirectory:
         with self._record_errors():
             await self._bucket.write(key, data, self._record_unknown_outcome)
 
-    async def update_listing(self) -> None:
-        """List the bucket if that is due. After UnavailableError, no sweep is complete."""
+    async def update_listing(self) -> bool:
+        """List the bucket if that is due. After UnavailableError, no sweep is complete.
+
+        Return False if the bucket refuses probes. A sweep then frees space, but is not complete either.
+        """
         view = self._references.view
         node_names = {node.name for node in view.nodes}
         # Nothing is uploaded before a cluster's first attempt. A removed node may have died during a PUT.
         if (self._may_follow_crash and view.last_attempt_id > 0) or self._listed_node_names - node_names:
             self._record_unknown_outcome()
         self._may_follow_crash = False
-        if self._error and time.monotonic() >= self._error_time + SAFETY_CHECK_INTERVAL_SECONDS:
-            with self._record_errors():
-                await self._bucket.delete([])  # Checks the owner, a write and a deletion.
-            self._error = ""
         start_time = time.monotonic()
-        if node_names != self._listed_node_names or self.late_uploads.is_listing_due(start_time):
-            with self._record_errors():
-                keys = list(filter(KEY_PATTERN.fullmatch, await self._bucket.list_keys()))
-            references = (item for group in self._references.groups.values() for item in group.by_key.values())
-            self.suspect_keys |= {item.key for item in references if not item.node}.difference(keys)
-            for key in keys:
-                self._add_key(key)
-            self.last_listed_attempt_id = find_last_attempt_id(keys)
-            self._listed_node_names = node_names
-            self.late_uploads.record_listing(start_time, time.monotonic(), (view.leader_term, view.round))
+        is_listing_due = node_names != self._listed_node_names or self.late_uploads.is_listing_due(start_time)
+        try:
+            if self._error and start_time >= self._error_time + SAFETY_CHECK_INTERVAL_SECONDS:
+                with self._record_errors():
+                    await self._bucket.delete([])  # Checks the owner, a write and a deletion.
+                self._error = ""
+            if is_listing_due:
+                await self._add_listed_keys(self._bucket.list_keys())
+                self._listed_node_names, self._is_listed_without_probe = node_names, False
+                self.late_uploads.record_listing(start_time, time.monotonic(), (view.leader_term, view.round))
+        except ProbeRefusedError:
+            if is_listing_due and not self._is_listed_without_probe:
+                await self._add_listed_keys(self._bucket.list_keys_without_probe())
+                self._is_listed_without_probe = True
+            return False
+        return True
+
+    async def _add_listed_keys(self, listing: Awaitable[list[str]]) -> None:
+        with self._record_errors():
+            keys = list(filter(KEY_PATTERN.fullmatch, await listing))
+        references = (item for group in self._references.groups.values() for item in group.by_key.values())
+        self.suspect_keys |= {item.key for item in references if not item.node}.difference(keys)
+        for key in keys:
+            self._add_key(key)
+        self.last_listed_attempt_id = find_last_attempt_id(keys)
 
     async def wait_for_operations(self, is_selected: Callable[[str], bool]) -> None:
         if uploads := [upload for upload, key in self._uploads.items() if is_selected(key)]:

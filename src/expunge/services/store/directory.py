@@ -23,7 +23,7 @@ from msgspec.structs import replace
 
 from expunge.data.objects.checksums import matches_digest
 from expunge.data.objects.cleared_ranges import ObjectPatch
-from expunge.data.objects.object_kinds import is_copied_batch_key
+from expunge.data.objects.object_kinds import ObjectKind, get_object_kind, is_copied_batch_key
 from expunge.errors import AttemptClosedError, DiskFullError, InvalidInputError, UnavailableError
 from expunge.formats import BATCH_GROUP, ObjectReference
 from expunge.services.store.buffer_pool import Buffer, BufferPool
@@ -47,6 +47,8 @@ _SMALL_BATCH_BYTES = 1024**2
 _IMPORT_MARGIN_BYTES = 512 * 1024**2
 # The writes of an erasure or a restore may use all of the reserve except the reserve divided by this.
 _MIN_RESERVE_DIVISOR = 16
+# Repair and drains also supply the third copies of those writes. They leave the reserve divided by this.
+_REPAIR_RESERVE_DIVISOR = 2
 # Filling, verifying or clearing this much of a buffer takes less time than a transfer to a thread and back.
 _MAX_INLINE_BUFFER_BYTES = 384 * 1024
 Result = TypeVar("Result")
@@ -150,7 +152,7 @@ class ObjectDirectory:
 
     def _has_room_for_batch(self, size: int) -> bool:
         try:
-            self.check_free_space(ObjectReference(f"{BATCH_GROUP}/", size, b""))
+            self.check_free_space(ObjectReference(f"{BATCH_GROUP}/0-batch", size, b""), IoClass.INGEST)
         except DiskFullError:
             return False
         return True
@@ -170,13 +172,19 @@ class ObjectDirectory:
             logger.warning("the copy of %s is missing or does not match its digest", key)
             self._set_size(key, INVALID_SIZE)
 
-    def check_free_space(self, reference: ObjectReference) -> None:
+    def check_free_space(self, reference: ObjectReference, io_class: IoClass | None) -> None:
+        """Raise DiskFullError if the write would take space that the jobs of an erasure need.
+
+        Batches, checkpoints, cached copies and the objects of a build leave the whole reserve.
+        """
         usage = shutil.disk_usage(self.disk.path)
         reserve_bytes = self._compute_reserve_bytes(usage.total)
         # No job compacts the batches of a restore, which has checked the free space for merging them itself.
         needs_compaction = get_group(reference.key) == BATCH_GROUP and not self._is_restoring
-        if not needs_compaction and not reference.node:
-            reserve_bytes //= _MIN_RESERVE_DIVISOR
+        is_optional = io_class is IoClass.BACKGROUND or get_object_kind(reference.key) is ObjectKind.CHECKPOINT
+        if not needs_compaction and not reference.node and (self._is_restoring or not is_optional):
+            is_new_copy = io_class is IoClass.REPAIR and not os.path.exists(f"{self.disk.path}/{reference.key}")
+            reserve_bytes //= _REPAIR_RESERVE_DIVISOR if is_new_copy else _MIN_RESERVE_DIVISOR
         else:
             # A rewrite keeps all old segments of its shard until it commits.
             shard_bytes = max((size for group, size in self._group_bytes.items() if group != BATCH_GROUP), default=0)
@@ -254,7 +262,7 @@ class ObjectDirectory:
         for reference in references:
             self._check_write(reference)
         total_size = sum(sizes.values())
-        self.check_free_space(replace(reference, size=total_size))
+        self.check_free_space(replace(reference, size=total_size), io_class)
         replaced = self._invalidate_keys(sizes)
         self._pending_write_bytes += total_size
 
@@ -301,7 +309,7 @@ class ObjectDirectory:
         await self._wait_for_keys([key])
         if (buffered := self.buffered.get(key)) is None:
             return
-        self.check_free_space(buffered.reference)
+        self.check_free_space(buffered.reference, buffered.io_class)
         buffered.may_have_file = True
 
         def write_file(pacing: Pacing) -> None:

@@ -35,6 +35,7 @@ from expunge.storage.disk.durability import (
 )
 from expunge.storage.disk.file_groups import FileGroups
 from expunge.storage.objects.files import (
+    GROUP_PATTERN,
     INLINE_READ_BYTES,
     KEY_PATTERN,
     get_object_path,
@@ -83,7 +84,7 @@ class ObjectDisk:
         create_directory(Path(self.path))
         spread_subdirectories(self.path)
         sizes: dict[str, dict[str, int]] = defaultdict(dict)
-        for directory in filter(Path.is_dir, Path(self.path).iterdir()):
+        for directory in map(Path, self._list_group_directories()):
             temporary_paths, overlay_keys = [], set()
             with os.scandir(directory) as entries:
                 for entry in entries:
@@ -102,6 +103,11 @@ class ObjectDisk:
                 sizes[directory.name] |= self._finish_overlays(directory, overlay_keys & sizes[directory.name].keys())
             self._add_group(directory.name)
         return sizes
+
+    def _list_group_directories(self) -> list[os.DirEntry[str]]:
+        """Any other directory, such as `lost+found`, holds no object, and this user may be unable to list it."""
+        with os.scandir(self.path) as entries:
+            return [entry for entry in entries if GROUP_PATTERN.fullmatch(entry.name) and entry.is_dir()]
 
     def _finish_overlays(self, directory: Path, keys: set[str]) -> dict[str, int]:
         """Clear the bases that an earlier process has left. Return the sizes of `keys`, which had a base."""
@@ -125,15 +131,14 @@ class ObjectDisk:
         """
         old_times, times = self._modification_times, dict[str, tuple[int, int | None]]()
         keys: dict[str, set[str]] = {group: set() for group in self._created_groups.copy()}
-        with os.scandir(self.path) as entries:
-            for entry in filter(os.DirEntry.is_dir, entries):
-                group, modification_time = entry.name, entry.stat().st_mtime_ns
-                times[group] = (modification_time, old_times[group][0] if group in old_times else None)
-                if old_times.get(group) == (modification_time, modification_time):
-                    keys.pop(group, None)
-                else:
-                    paths = (f"{group}/{name}" for name in os.listdir(entry.path))
-                    keys[group] = set(filter(KEY_PATTERN.fullmatch, paths))
+        for entry in self._list_group_directories():
+            group, modification_time = entry.name, entry.stat().st_mtime_ns
+            times[group] = (modification_time, old_times[group][0] if group in old_times else None)
+            if old_times.get(group) == (modification_time, modification_time):
+                keys.pop(group, None)
+            else:
+                paths = (f"{group}/{name}" for name in os.listdir(entry.path))
+                keys[group] = set(filter(KEY_PATTERN.fullmatch, paths))
         self._modification_times = times
         return keys
 

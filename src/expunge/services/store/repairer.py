@@ -247,7 +247,7 @@ class Repairer:
         key = reference.key
         try:
             if self._references.get_reference(key) is not None and not self._directory.has_copy(reference):
-                self._directory.check_free_space(reference)
+                self._directory.check_free_space(reference, IoClass.REPAIR)
                 await self._directory.write_group([(reference, await self._objects.get(reference))], IoClass.REPAIR)
         except ObjectLostError:
             self.record_lost_key(key)

@@ -289,9 +289,12 @@ class Store:
         directory, sweeper = self._bucket
         self._service.is_swept.set()  # Local copies are served while requests to the bucket are retried.
         try:
-            await directory.update_listing()
+            accepts_probes = await directory.update_listing()
         except UnavailableError as error:
             logger.error("cannot list the bucket: %s", error)
+            return self._swept_position
+        if not accepts_probes:
+            await sweeper.sweep()
             return self._swept_position
         bucket = self._unidentified_bucket
         if bucket and await write_bucket_identity(bucket, create_identity(self._settings)):

@@ -73,9 +73,10 @@ _JOB_TO_TRAINING_TIME_RATIO = 2
 
 
 def _select_io_class(job: Job, ensemble: EnsembleDefinition) -> IoClass:
-    if job.kind == "rewrite":
-        return IoClass.PURGE
-    return IoClass.INGEST if job.kind == "train" and ensemble.is_ready else IoClass.BACKGROUND
+    """No job of a build may use the disk reserve: its rewrites write a second copy of all records too."""
+    if not ensemble.is_ready or job.kind not in ("train", "rewrite"):
+        return IoClass.BACKGROUND
+    return IoClass.PURGE if job.kind == "rewrite" else IoClass.INGEST
 
 
 def _describe_error(error: Exception, job: Job) -> str:

@@ -16,7 +16,7 @@ from expunge.config import S3Config
 from expunge.errors import NotFoundError, UnavailableError
 from expunge.storage.bucket import s3_client
 from expunge.storage.bucket.s3_client import S3Error, delete_keys, translate_errors, watch_store
-from expunge.storage.bucket.s3_listing import check_key_order
+from expunge.storage.bucket.s3_listing import check_key_order, list_directory_async
 
 SAFETY_CHECK_INTERVAL_SECONDS = 10
 # The timeout of a transfer grows with its size at this rate.
@@ -26,6 +26,8 @@ _DISABLED_TIMEOUT_SECONDS = 86400
 # The client errors after which a PUT was not applied, and a repetition may succeed.
 _TRANSIENT_STATUSES = (HTTPStatus.REQUEST_TIMEOUT, HTTPStatus.TOO_MANY_REQUESTS)
 TRANSIENT_ERROR_CODES = ("RequestTimeout", "OperationAborted")
+# Garage and Ceph answer 403 at a quota. MinIO answers 400, or 507 on full disks.
+_QUOTA_STATUSES = (HTTPStatus.BAD_REQUEST, HTTPStatus.FORBIDDEN, HTTPStatus.INSUFFICIENT_STORAGE)
 # The keys of empty, temporary objects. They sort after every other key of a cluster.
 _PROBE_KEY_PREFIX = "versioning-check-"
 
@@ -39,8 +41,20 @@ def _compute_request_timeout(size: int) -> float:
     return s3_client.REQUEST_TIMEOUT_SECONDS + size / MIN_BYTES_PER_SECOND
 
 
-def _create_probe_key() -> str:
-    return _PROBE_KEY_PREFIX + uuid.uuid4().hex
+class ProbeRefusedError(S3Error):
+    """The bucket refuses even an empty object, as it does at its quota. It may still list and delete."""
+
+
+async def _write_probe(store: S3Store) -> tuple[str, str | None]:
+    """Return the key and the version id of a new probe."""
+    key = _PROBE_KEY_PREFIX + uuid.uuid4().hex
+    try:
+        with translate_errors():
+            return key, (await obstore.put_async(store, key, b""))["version"]
+    except S3Error as error:
+        if error.status in _QUOTA_STATUSES:
+            raise ProbeRefusedError(str(error), error.status, error.error_code) from error
+        raise
 
 
 class Bucket:
@@ -51,7 +65,9 @@ class Bucket:
     ) -> None:
         """`check_claim` precedes writes and deletions, at most every SAFETY_CHECK_INTERVAL_SECONDS."""
         self._check_claim = check_claim
+        self._prefix_name = prefix_name
         self._get_store = watch_store(config, prefix_name)
+        self._get_root_store = watch_store(config, "")
         self._get_read_store = watch_store(config, prefix_name, _DISABLED_TIMEOUT_SECONDS)
         # obstore's own retries would hide a PUT whose outcome is unknown.
         self._get_write_store = watch_store(config, prefix_name, _DISABLED_TIMEOUT_SECONDS, retry_timeout_seconds=0)
@@ -59,6 +75,8 @@ class Bucket:
         self._safety_check_time = -math.inf
         # Why the last check found the bucket versioned. Each check leaves a version there.
         self._versioning_error: str | None = None
+        # The keys that were deleted while no probe could show that the bucket keeps no versions.
+        self._unconfirmed_keys: set[str] = set()
 
     async def write(self, key: str, data: memoryview, report_unknown_outcome: Callable[[], None]) -> None:
         """Call `report_unknown_outcome` for each failed PUT that may still be applied, even if a retry succeeds."""
@@ -98,9 +116,7 @@ class Bucket:
 
     async def list_keys(self) -> list[str]:
         """obstore parses an error document with status 200 as an empty last page, so a listing must reach a probe."""
-        probe_key = _create_probe_key()
-        with translate_errors():
-            await obstore.put_async(self._get_store(), probe_key, b"")
+        probe_key, _ = await _write_probe(self._get_store())
         try:
             with translate_errors():
                 keys = [
@@ -113,10 +129,22 @@ class Bucket:
             raise S3Error(f"S3: the listing of {len(keys)} keys is incomplete, because it lacks {probe_key=}")
         return [key for key in keys if not key.startswith(_PROBE_KEY_PREFIX)]
 
+    async def list_keys_without_probe(self) -> list[str]:
+        """For use after ProbeRefusedError. The evidence that the listing is complete is weaker."""
+        return await list_directory_async(self._get_root_store(), self._prefix_name)
+
     async def delete(self, keys: Sequence[str]) -> None:
-        """Delete `keys`, some of which may be absent."""
-        await self._check_safety()
+        """Delete `keys`, some of which may be absent. After ProbeRefusedError, versions of them may remain."""
+        try:
+            await self._check_safety()
+        except ProbeRefusedError:
+            if self._versioning_error or not (new_keys := list(set(keys) - self._unconfirmed_keys)):
+                raise
+            await delete_keys(self._get_store(), new_keys)  # This may make room for the probe.
+            self._unconfirmed_keys.update(new_keys)
+            await self._check_safety()
         await delete_keys(self._get_store(), keys, is_verified=True)
+        self._unconfirmed_keys.difference_update(keys)
 
     async def _check_safety(self) -> None:
         async with self._safety_check_lock:
@@ -134,9 +162,7 @@ async def find_versioning_error(store: S3Store) -> str | None:
 
     A version id alone proves nothing: some services return one although they keep no versions.
     """
-    key = _create_probe_key()
-    with translate_errors():
-        version = (await obstore.put_async(store, key, b""))["version"]
+    key, version = await _write_probe(store)
     await delete_keys(store, [key])
     if version in (None, "null"):
         return None

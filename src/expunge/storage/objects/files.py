@@ -11,7 +11,8 @@ from expunge.storage.objects.interface import compute_digest
 from expunge.storage.objects.overlays import read_object_from_device, read_object_range
 from expunge.storage.objects.protocol import ObjectRange
 
-KEY_PATTERN = re.compile(r"[a-z][a-z0-9-]{0,62}/[0-9]{1,20}-[\w.=+-]{0,180}", re.ASCII)
+GROUP_PATTERN = re.compile(r"[a-z][a-z0-9-]{0,62}")
+KEY_PATTERN = re.compile(GROUP_PATTERN.pattern + r"/[0-9]{1,20}-[\w.=+-]{0,180}", re.ASCII)
 # Reading and verifying this much from the page cache takes less time than a transfer to a thread.
 INLINE_READ_BYTES = 128 * 1024
 
