@@ -254,7 +254,6 @@ before the split into subpackages.
 
 - [An outage of the archive that begins during a replacement leaves two members](bugs/archive-outage-interrupts-replacement.md)
 - [Repeated pauses during an outage of the archive shorten leases](bugs/serving-pauses-in-outage.md)
-- [An outage that ends during a reset costs a healthy unpromoted shard its checkpoints](bugs/jobs-outage-ends-during-reset.md)
 - [One input can restart a plug-in on every predictor](bugs/serving-fatal-input-restarts-plug-in.md)
 - [An authority expires without a warning, and a new certificate warns at once](bugs/tls-misjudges-expiry.md)
 - [A node accepts TLS files that it or its clients cannot use](bugs/tls-accepts-unusable-files.md)
@@ -274,7 +273,6 @@ before the split into subpackages.
 - [Concurrent exports deadlock a gateway, and abandoned receipts stall it](bugs/gateway-exports-deadlock-executor.md)
 - [Erased data outlives the purge in replicas, dead letters and backups](bugs/erased-data-outlives-purge-elsewhere.md)
 - [The correction of a record that is numbered 0 is refused](bugs/ingest-refuses-correction-of-record-0.md)
-- [An unreadable segment of an unpromoted ensemble blocks purges](bugs/jobs-unreadable-unpromoted-shard.md)
 - [A paused original's late write of several entries stops its replacement's next start](bugs/identity-late-entries-fork-the-archive.md)
 - [Behind nginx, an ingest without two stores reports a timeout of the gateways](bugs/nginx-ingest-hides-store-loss.md)
 - [Predictions stop if grantors restart while no leader can commit](bugs/serving-restarted-grantors.md)
@@ -899,3 +897,5 @@ No program can decide these cases. Each entry has the argument.
 - [`lost+found` keeps a store from starting](bugs/store-fails-on-lost-and-found.md)
 - [A build or checkpoints take the disk reserve, and a full bucket is never swept](bugs/store-full-space-stops-purges.md)
 - [After a promotion, every trainer holds a whole wave in private memory](bugs/trainers-hold-wave-in-private-memory.md)
+- [An unreadable segment of an unpromoted ensemble blocks purges](bugs/jobs-unreadable-unpromoted-shard.md)
+- [An outage that ends during a reset costs a healthy unpromoted shard its checkpoints](bugs/jobs-outage-ends-during-reset.md)

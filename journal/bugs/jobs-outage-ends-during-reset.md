@@ -1,6 +1,6 @@
 # An outage that ends during a reset costs a healthy unpromoted shard its checkpoints
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -14,11 +14,17 @@ The promoted shard was already retrained, and the candidate's slow retrain start
 
 The only sign of an outage is a failing promoted retrain. Without one, 40 s of unavailable objects request a reset, which waits 20 s for the bucket and succeeds if the outage ends meanwhile.
 
-## Why it is open
+## Fix
 
-A trainer reports a lost base and an outage alike, and the replicated stores give `object_unavailable` for both. The leader needs positive evidence that the stores work, such as a
-job or a probe that has succeeded since the first failure. That was not written. The reset stays, because without it a lost base blocks every purge for ever, and this costs only training time.
+A trainer reports a lost base and an outage alike, so the leader needs evidence that the stores worked while a train job failed. It discards the result of the first reset, which is that evidence,
+and runs the train job again. After an outage that job succeeds. If it fails again, the second reset is committed.
+
+Rejected: trusting the stores' reports alone. They show an outage of the bucket only after a request's 20 s of retries.
+
+## Cost
+
+With a lost base, the first purge takes one more rewrite and one more failed train job, which is about a second for a small shard.
 
 ## Tests
 
-- `tests/control/scheduling/test_stalled_erasures.py::test_outage_that_ends_during_a_reset_leaves_the_unpromoted_shard_its_checkpoints`, expected to fail
+`tests/control/scheduling/test_stalled_erasures.py::test_outage_that_ends_during_a_reset_leaves_the_unpromoted_shard_its_checkpoints`

@@ -11,7 +11,7 @@ floor. Its promotion is then pending for as long as a gateway repeats the reques
 ensemble, and acknowledgments wait for its swaps too, within the deadline.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Set
 from typing import Literal
 
 from msgspec.structs import replace
@@ -238,8 +238,8 @@ class EnsembleManager:
         ensembles = tuple(item for item in catalog.ensembles if item.id != ensemble_id)
         self._change_catalog(replace(catalog, ensembles=ensembles))
 
-    def reconcile_ensembles(self, unix_time: float) -> None:
-        """Finish the builds that are complete, and rebuild an ensemble that holds too many batches."""
+    def reconcile_ensembles(self, unix_time: float, blocking_ids: Set[int]) -> None:
+        """Finish the builds that are complete. Rebuild the ensembles of `blocking_ids`, and the lagging ones."""
         self._reviewed_at = unix_time
         self._end_pending_promotions(PENDING_PROMOTION_SECONDS)
         catalog = self._shards.catalog
@@ -248,7 +248,11 @@ class EnsembleManager:
                 self._update_ensemble(replace(ensemble, check_error=None))
             elif ensemble.must_pass_checks and not requires_checks(ensemble.specification, self._config):
                 self._update_ensemble(replace(ensemble, must_pass_checks=False))
-            elif ensemble.id != catalog.promoted_id and self._is_lagging(ensemble.id):
+            elif (
+                ensemble.id != catalog.promoted_id
+                and (ensemble.id in blocking_ids or self._is_lagging(ensemble.id))
+                and not self._is_copy_source(ensemble.id)
+            ):
                 self._remove_ensemble(ensemble.id, unix_time)
                 self._start_build(ensemble, unix_time)
             elif not ensemble.is_ready and not self._shards.pending_copy_counts[ensemble.id]:
@@ -297,7 +301,6 @@ class EnsembleManager:
         return (
             len(self._ingest.batches) >= MAX_LAGGING_BATCHES
             and self._ingest.count_pending_batches(self._shards.by_ensemble[ensemble_id]) >= MAX_LAGGING_BATCHES
-            and not self._is_copy_source(ensemble_id)
         )
 
     def _start_build(self, template: EnsembleDefinition, unix_time: float) -> None:

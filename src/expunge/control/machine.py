@@ -229,6 +229,7 @@ class ControlMachine:
                 member = self.membership.record_poll(request, self.now)
                 self.purge.record_sweep(member, request)
                 self.unread_disks.record_poll(request, member.swept_round)
+                self.trainers.record_store_report(request, self.now)
                 self._record_lost_models(request.lost_keys)
                 self._skip_attempt_ids(request.last_attempt_id)
                 if not request.known_term:  # The store has just started, and serves nothing until it has a view.
@@ -512,7 +513,8 @@ class ControlMachine:
         self.removed_nodes.update_names(self.shards.catalog.cluster_version, self.now)
         self._handle_unreadable_models()
         self.ingest.close_expired_attempts(self.now)
-        self.ensembles.reconcile_ensembles(self.unix_time)
+        blocking_ids = self.transitions.blocked_purges.find_ensemble_ids(self.membership, self.now)
+        self.ensembles.reconcile_ensembles(self.unix_time, blocking_ids)
         self.retention.reconcile_retention(self.now, self.unix_time)
         self.membership.remove_timed_out_draining_stores(self.now)
         self._apply_volume_policy()

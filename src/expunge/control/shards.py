@@ -17,6 +17,7 @@ from msgspec.structs import replace
 
 from expunge.catalog import Catalog, create_default_catalog
 from expunge.config import Config
+from expunge.control.erasure.blocked_purges import BlockedPurgeDetector
 from expunge.control.erasure.tracker import ErasureTracker
 from expunge.control.ingest import IngestTracker
 from expunge.control.nodes.attempt_index import list_earlier_attempts
@@ -125,6 +126,15 @@ def _record_applied_cutoff(record: ShardRecord, cutoff_day: int) -> None:
     record.trained_cutoff_day = cutoff_day
 
 
+def _may_follow_outage(shard: Shard) -> bool:
+    """Return whether the train jobs of `shard` may have failed only in an outage, which has ended during its reset.
+
+    That reset then only shows that the stores work. The next one is committed, if a train job fails again.
+    """
+    backoff = shard.get_backoff("train")
+    return not shard.record.has_failed_training and backoff.store_probe_time < backoff.first_transient_time < math.inf
+
+
 def _get_competing_attempt(shard: Shard, attempt: Attempt) -> Attempt | None:
     return shard.speculative_attempt if attempt is shard.attempt else shard.attempt
 
@@ -149,6 +159,7 @@ class ShardTransitions:
         self.changed_shards: dict[Shard, None] = {}
         # Those whose record has changed since the last sweep view.
         self.saved_shards: dict[Shard, None] = {}
+        self.blocked_purges = BlockedPurgeDetector(shards)
 
     # Work that becomes due
 
@@ -293,7 +304,12 @@ class ShardTransitions:
         if backoff := shard.backoffs.get(attempt.job.kind):
             backoff.node_failure_counts.clear()
         if attempt.job.kind == "rewrite":
-            self._commit_rewrite(shard, attempt, result, now, unix_time)
+            self.blocked_purges.record_rewrite(shard)
+            if attempt.job.snapshot.is_reset and _may_follow_outage(shard):
+                shard.needs_reset, shard.backoffs["train"].store_probe_time = False, now
+                self.close_attempt(shard)
+            else:
+                self._commit_rewrite(shard, attempt, result, now, unix_time)
         elif attempt.result is None:
             if shard.attempt is not None and attempt is shard.speculative_attempt:
                 # The late trainer may be dead. Until that is known, its free slot must not attract the next job.
@@ -514,6 +530,8 @@ class ShardTransitions:
         shard.error = message
         backoff = shard.backoffs[attempt.job.kind]
         backoff.retry_time, backoff.last_failure_time = now + RETRY_DELAY_SECONDS, now
+        if attempt.job.kind in ("train", "rewrite"):
+            self.blocked_purges.record_failure(shard, attempt.job.kind == "rewrite", is_transient, now)
         if attempt.job.kind == "train":
             self._record_training_failure(shard, attempt, now, is_transient)
             if not is_transient or shard.record.has_failed_training:  # A later erasure may remove the cause.

@@ -9,8 +9,8 @@ from expunge.control.scheduler import MAX_DELAY_SECONDS
 from expunge.control.shards import RESET_DELAY_SECONDS
 from tests.control.scheduling.test_job_progress import run_timed_jobs
 from tests.control.scheduling.test_unpromoted_ensembles import create_driver
-from tests.control.test_ensembles import erase_user, ingest_into_all_ensembles
-from tests.support.control import ControlDriver
+from tests.control.test_ensembles import create_copy_result, create_ensemble, erase_user, ingest_into_all_ensembles
+from tests.support.control import NODES, ControlDriver
 
 UNPROMOTED_INDEX = MAX_SHARD_COUNT + 2
 # Half of the default deadline.
@@ -107,7 +107,6 @@ def test_one_other_failure_in_a_long_outage_resets_no_promoted_shard():
     assert all(shard.is_voting and not shard.record.reset_sequence for shard in driver.machine.shards)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/jobs-outage-ends-during-reset.md")
 def test_outage_that_ends_during_a_reset_leaves_the_unpromoted_shard_its_checkpoints():
     def create_report(job):
         return None if job.snapshot.is_reset else protocol.FailJob(job.attempt_id, "unavailable", True)
@@ -120,14 +119,73 @@ def test_outage_that_ends_during_a_reset_leaves_the_unpromoted_shard_its_checkpo
     assert not any(shard.record.reset_sequence for shard in driver.machine.shards)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/jobs-unreadable-unpromoted-shard.md")
-def test_unpromoted_shard_with_an_unreadable_segment_is_purged():
-    def create_report(job):
-        return job.snapshot.shard_index != UNPROMOTED_INDEX or protocol.FailJob(job.attempt_id, "unreadable", True)
+def run_jobs_beside_stores(driver, seconds, is_failing, nodes=NODES, **store_fields):
+    """The jobs for which `is_failing` is true lack an object. The stores of `nodes` report `store_fields`."""
+    for _ in range(seconds // 2):
+        driver.run_iteration(
+            *(protocol.PollSweep(node, node.name, driver.machine.leader_term, 1, **store_fields) for node in nodes)
+        )
+        for job in driver.list_jobs():
+            report = create_copy_result(job) if job.kind == "copy" else driver.create_result(job)
+            if job.attempt_id in driver.machine.trainers.list_open_attempt_ids():
+                driver.run_iteration(
+                    protocol.FailJob(job.attempt_id, "unreadable", True) if is_failing(job) else report
+                )
+        driver.advance_time(2)
+    driver.sweep_nodes()
 
+
+def is_unreadable_shard(job):
+    return job.snapshot.shard_index == UNPROMOTED_INDEX
+
+
+@pytest.mark.parametrize(("seconds", "lost_keys"), [(150, ()), (60, (f"shard-{UNPROMOTED_INDEX}/1-segment",))])
+def test_unpromoted_shard_with_an_unreadable_segment_is_purged(seconds, lost_keys):
     driver = create_driver()
     erasure_id = erase_user(driver, 5, 2)
-    run_jobs(driver, 2 * MAX_DELAY_SECONDS, create_report, step_seconds=5)
+    run_jobs_beside_stores(driver, seconds, is_unreadable_shard, lost_keys=lost_keys)
+    assert driver.get_state(erasure_id) == "purged"
+    run_jobs_beside_stores(driver, 60, is_unreadable_shard)
+    ensemble = driver.machine.shards.catalog.get_ensemble("second")
+    assert ensemble.id > 1 and ensemble.is_ready
+
+
+@pytest.mark.parametrize(
+    "stores",
+    [
+        {"nodes": NODES[:2]},
+        {"bucket_error": "timeout"},
+        {"unreachable_nodes": NODES[:1]},
+        {"lost_keys": ("shard-3/1-segment", f"shard-{UNPROMOTED_INDEX}/1-segment")},
+    ],
+    ids=["store down", "bucket outage", "partition", "promoted records lost"],
+)
+def test_unpromoted_ensemble_is_kept_while_the_stores_report_a_fault(stores):
+    driver = create_driver()
+    driver.sweep_nodes()
+    erase_user(driver, 5, 2)
+    run_jobs_beside_stores(driver, MAX_DELAY_SECONDS, is_unreadable_shard, **stores)
+    assert driver.machine.shards.catalog.get_ensemble("second").id == 1
+
+
+def test_unpromoted_ensemble_is_kept_while_promoted_jobs_fail_too():
+    driver = create_driver()
+    erase_user(driver, 5, 2)
+    run_jobs_beside_stores(driver, MAX_DELAY_SECONDS, lambda job: True)
+    assert driver.machine.shards.catalog.get_ensemble("second").id == 1
+
+
+@pytest.mark.parametrize("local_index", [1, 2], ids=["failing shard", "trained shard"])
+def test_build_without_space_starts_again_when_its_batches_delay_a_purge(local_index):
+    def is_build_job(job):
+        return job.snapshot.shard_index >= MAX_SHARD_COUNT and job.snapshot.shard_index != UNPROMOTED_INDEX
+
+    driver = ControlDriver()
+    create_ensemble(driver)
+    run_jobs_beside_stores(driver, 120, is_build_job)
+    assert driver.machine.shards.catalog.get_ensemble("second").id == 1
+    erasure_id = erase_user(driver, 5, local_index)
+    run_jobs_beside_stores(driver, 150, is_build_job)
     assert driver.get_state(erasure_id) == "purged"
 
 

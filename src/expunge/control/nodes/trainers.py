@@ -18,7 +18,7 @@ from expunge.control.state.entities import Attempt, Shard
 from expunge.control.state.timers import TimerHeap
 from expunge.errors import AttemptClosedError
 from expunge.formats import get_shard_group
-from expunge.protocol import MAX_ENDING_JOBS, Job, JobKind, PollJobs, is_worker_name
+from expunge.protocol import MAX_ENDING_JOBS, Job, JobKind, PollJobs, PollSweep, is_worker_name
 
 TRAINER_TIMEOUT_SECONDS = 3
 # A poll is held for half of this at most. A trainer that is silent for longer is probably dead, and gets no job.
@@ -26,6 +26,8 @@ UNRESPONSIVE_SECONDS = 1
 # A trainer whose job failed is chosen last for this long. One that fails every job is otherwise always free.
 FAILURE_PENALTY_SECONDS = 10
 DURATION_SAMPLE_COUNT = 63
+# A store that lacks this many copies is catching up. Fewer may merely be in flight.
+MIN_CATCH_UP_COPY_COUNT = 16
 
 
 class SlotKind(enum.IntEnum):
@@ -56,7 +58,7 @@ class Trainer:
     penalty_end_time: float = -math.inf
     # The last job in its training slot was started on the credit of its class.
     was_last_job_reserved: bool = False
-    # It gets no job, because it is unresponsive or its node is slow.
+    # It gets no job, because it is unresponsive, or its node is slow or catching up.
     is_suspended: bool = False
     # By attempt id, the jobs that have left their slot and are not yet reported.
     ending_jobs: dict[int, Job] = field(default_factory=dict)
@@ -119,6 +121,10 @@ class TrainerPool:
         self._node_penalty_end_times: dict[str, float] = {}
         self.slow_node_names: frozenset[str] = frozenset()
         self._is_wave_running = False
+        self._are_retrains_waiting = False
+        # The nodes whose stores are catching up, and those of them whose trainers leave the link to repair.
+        self._catch_up_node_names: set[str] = set()
+        self._reserved_node_names: set[str] = set()
 
     # Trainers
 
@@ -180,11 +186,36 @@ class TrainerPool:
 
     def set_wave_running(self, is_wave_running: bool, now: float) -> None:
         self._is_wave_running = is_wave_running
-        if self.slow_node_names:
+        if self.slow_node_names or self._catch_up_node_names:
             self.reconcile_trainers(now)
 
+    def set_retrains_waiting(self, are_retrains_waiting: bool, now: float) -> None:
+        were_waiting, self._are_retrains_waiting = self._are_retrains_waiting, are_retrains_waiting
+        if were_waiting != are_retrains_waiting and self._catch_up_node_names:
+            self.reconcile_trainers(now)
+
+    def record_store_report(self, report: PollSweep, now: float) -> None:
+        """Idle trainers would help neither a full disk nor a copy that no store has."""
+        copy_count = 0 if report.is_disk_full or report.lost_keys else report.missing_copy_count
+        if (copy_count >= MIN_CATCH_UP_COPY_COUNT) != (report.node.name in self._catch_up_node_names):
+            self._catch_up_node_names ^= {report.node.name}
+            self.reconcile_trainers(now)
+
+    def _select_reserved_nodes(self) -> set[str]:
+        """Return the nodes that are catching up, if no erasure needs their slots and the others can replace them."""
+        names = self._catch_up_node_names & self._node_trainers.keys()
+        if not names or self._is_wave_running or self._are_retrains_waiting:
+            return set()
+        other_names = {name for name in self._node_trainers if not is_worker_name(name)} - names - self.slow_node_names
+        if len(other_names) <= len(names):
+            return set()
+        resources = {trainer.resources for name in other_names for trainer in self._node_trainers[name].values()}
+        return {
+            name for name in names if all(item.resources in resources for item in self._node_trainers[name].values())
+        }
+
     def reconcile_trainers(self, now: float) -> None:
-        """Suspend the unresponsive trainers, and those of the slow nodes.
+        """Suspend the unresponsive trainers, those of the slow nodes, and those of the nodes that are catching up.
 
         Outside a wave, whose last job it would run, a slow node keeps one, so that its jobs show when it recovers.
         """
@@ -194,13 +225,17 @@ class TrainerPool:
                 self.record_outcome(shard, attempt, now, was_overdue=True)
         previous_slow_names, self.slow_node_names = self.slow_node_names, frozenset(self._outcomes.list_slow_nodes(now))
         trainers: dict[str, Trainer] = {}
-        for name in sorted(previous_slow_names | self.slow_node_names):
+        previous_reserved_names, self._reserved_node_names = self._reserved_node_names, self._select_reserved_nodes()
+        for name in sorted(
+            previous_slow_names | self.slow_node_names | previous_reserved_names | self._reserved_node_names
+        ):
             trainers |= self._node_trainers.get(name, {})
         trainers |= {trainer.id: trainer for trainer in self._list_silent_trainers(now)}
         # The slow nodes that get no further trainer.
         excluded_names = set(self.slow_node_names if self._is_wave_running else ())
         if excluded_names >= self._node_trainers.keys():
             excluded_names.clear()
+        excluded_names |= self._reserved_node_names
         for trainer in trainers.values():
             is_silent = now > trainer.contact_time + UNRESPONSIVE_SECONDS
             if not is_silent and trainer.id in self._silent_trainers:

@@ -142,6 +142,7 @@ class Dispatcher:
             queue.start_jobs()
             conditions.is_purge_waiting = self._count_waiting_shards(job_classes.WAVE_REWRITE) > 0
         conditions.waiting_retrain_count = self._count_waiting_shards(job_classes.RETRAIN)
+        self._trainers.set_retrains_waiting(conditions.waiting_retrain_count > 0, now)
         if is_reconciliation_due:
             self._move_queued_jobs()
             self._start_speculative_attempts()

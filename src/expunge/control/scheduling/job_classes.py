@@ -117,10 +117,11 @@ def _get_compaction_time(shard: Shard, conditions: ClusterConditions) -> float:
         return math.inf
     # A train job compacts the batch too, so a rewrite waits until that is late.
     interval_seconds = conditions.get_schedule(shard).interval_seconds * conditions.ingest_delay_factor
+    is_failing = shard.record.has_failed_training or shard.get_backoff("train").first_transient_time < math.inf
     return batch.commit_time + max(
         interval_seconds + 2 * scheduler.MIN_INGEST_INTERVAL_SECONDS,
         scheduler.MAX_YIELD_SECONDS if conditions.is_wave_running or shard.untrained else 0,
-        0 if shard.record.has_failed_training else get_build_delay_seconds(shard),
+        0 if is_failing else get_build_delay_seconds(shard),
     )
 
 
@@ -220,7 +221,8 @@ def _get_checkpoint_time(shard: Shard, conditions: ClusterConditions) -> float:
 
 def _get_unpromoted_training_time(shard: Shard, conditions: ClusterConditions) -> float:
     """P8: its train jobs may follow each other without a gap, so a rewrite that is ready goes first."""
-    may_starve_rewrite = shard.untrained or shard.unclean_time is not None or shard.record.has_failed_training
+    is_failing = shard.record.has_failed_training or shard.is_training_retried
+    may_starve_rewrite = shard.untrained or shard.unclean_time is not None or is_failing
     if may_starve_rewrite and UNPROMOTED_REWRITE.compute_start_time(shard, conditions) <= conditions.now:
         return math.inf
     # Each batch of a copy job invalidates most checkpoints, so a build trains once all have been committed.

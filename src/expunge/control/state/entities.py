@@ -227,6 +227,8 @@ class Backoff:
     last_failure_time: float = -math.inf
     # Since when the train jobs of an unpromoted shard have lacked an object, while nothing showed an outage.
     first_transient_time: float = math.inf
+    # When a reset last showed that the stores work, and was discarded.
+    store_probe_time: float = -math.inf
     # Since when the train jobs have failed without a transient failure between them.
     first_persistent_time: float = math.inf
     timeout_count: int = 0
