@@ -899,3 +899,5 @@ No program can decide these cases. Each entry has the argument.
 - [After a promotion, every trainer holds a whole wave in private memory](bugs/trainers-hold-wave-in-private-memory.md)
 - [An unreadable segment of an unpromoted ensemble blocks purges](bugs/jobs-unreadable-unpromoted-shard.md)
 - [An outage that ends during a reset costs a healthy unpromoted shard its checkpoints](bugs/jobs-outage-ends-during-reset.md)
+- [Resetting a module's table gives wrong scores beside state that is not watched](bugs/models-table-reset-keeps-unwatched-state.md)
+- [A view of a module's buffer keeps the first voter's values](bugs/models-view-of-buffer-goes-stale.md)

@@ -30,7 +30,7 @@ The original case now takes 0.21 s for 50 texts, and starts in 17 s. The table h
 
 ## Cost
 
-The reset also unmaps the pages that were only read, so each input pays their page faults. The copies now share one table, instead of one each.
+The reset also unmapped the pages that were only read, until [a later fix](models-table-reset-keeps-unwatched-state.md) limited it to written tables. The copies now share one table, instead of one each.
 Still hashed are arrays of objects or of a subclass, a tensor that is read through NumPy and trains or has a view in the module, and every array outside Linux.
 
 ## Tests

@@ -266,3 +266,21 @@ def test_table_that_is_read_through_numpy_is_not_hashed_for_each_input(monkeypat
     assert logits[::2].tolist() == [expected_logit] * 10
     assert sum(memoryview(call.args[0]).nbytes for call in hasher.call_args_list) < 2**20
     model.check_constants()
+
+
+@pytest.mark.parametrize("table_kind", ["array", "tensor"])
+def test_cache_in_a_large_table_is_not_reset_without_its_unwatched_flags(torch, table_kind):
+    model = load_model(create_specification("FlaggedCacheModel", table_kind=table_kind))
+    weights, small_input = model.export_weights(model.create_state()), np.ones((1, 8), np.float32)
+    with torch.no_grad():
+        (expected_logit,) = model._template.create_copy()(torch.from_numpy(1000 * small_input)).flatten().tolist()
+    logits = model.compute_logits(weights, np.concatenate([small_input, *[1000 * small_input] * 3]))
+    assert logits[1:].tolist() == [expected_logit] * 3
+
+
+def test_view_of_a_buffer_follows_the_weights_of_each_voter(torch):
+    model = load_model(create_specification("ViewModel"))
+    weights, values = model.export_weights(model.create_state()), np.ones((2, 8), np.float32)
+    first_logits = model.compute_logits(weights, values)
+    other_weights = {**weights, "counts": weights["counts"] + 100}
+    assert model.compute_logits(other_weights, values) == pytest.approx(first_logits + 100)

@@ -309,3 +309,42 @@ class TableLinear(nn.Linear):
 class TableModel(DropoutModel):
     def create_module(self):
         return TableLinear(**self.options)
+
+
+class FlaggedCacheLinear(nn.Linear):
+    """Caches a constant in a large array or tensor, and notes that in a list that is too long to be watched."""
+
+    def __init__(self, table_kind):
+        super().__init__(8, 1)
+        self.table = np.zeros(2**13, np.float32) if table_kind == "array" else torch.zeros(2**13)
+        self.is_cached = [False] * 1000
+
+    def forward(self, values):
+        table = np.asarray(self.table)
+        if values.max() <= 100:
+            return super().forward(values) + 0 * float(table[0])
+        if not self.is_cached[0]:
+            table[0], self.is_cached[0] = 5000, True
+        return super().forward(values) + float(table[0])
+
+
+class FlaggedCacheModel(DropoutModel):
+    def create_module(self):
+        return FlaggedCacheLinear(**self.options)
+
+
+class ViewLinear(nn.Linear):
+    """Reads a row of its persistent buffer through a view."""
+
+    def __init__(self):
+        super().__init__(8, 1)
+        self.register_buffer("counts", torch.zeros(2, 2**13))
+        self.row = self.counts[0]
+
+    def forward(self, values):
+        return super().forward(values) + self.row[0]
+
+
+class ViewModel(DropoutModel):
+    def create_module(self):
+        return ViewLinear()

@@ -5,7 +5,7 @@ has changed is restored or discarded. The copies share the frozen parameters, wh
 
 A write through `.data` or NumPy raises no version counter. So a prediction's tensors are copy-on-write: PyTorch gives
 one its own memory before any write, which shows in constant time, and leaves the other copies unchanged. Large
-NumPy arrays are in a private mapping, whose written pages are discarded after each input.
+NumPy arrays are in a private mapping, whose page table shows a write.
 """
 
 import copy
@@ -14,7 +14,7 @@ import operator
 import threading
 import types
 from collections import OrderedDict, deque
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from itertools import chain
 from pathlib import PurePath
 from typing import Any
@@ -25,7 +25,7 @@ from blake3 import blake3
 
 from expunge.errors import InvalidInputError
 from expunge.models.base import Array, Weights
-from expunge.torch.private_mappings import ArrayFile, discard_writes, is_mappable
+from expunge.torch.private_mappings import ArrayFile, discard_writes, has_writes, is_mappable
 from expunge.torch.states import list_trained_tensors, load_weights
 
 # A larger container, such as a vocabulary, is compared only by its length.
@@ -204,22 +204,19 @@ def _read_slot(item: Any, slot: types.MemberDescriptorType) -> Any:
 class _WatchedTensors:
     """Notices a write to `tensors` by any means. Only those that no longer share their memory are hashed.
 
-    A read through NumPy also ends the sharing. With `are_constant`, such a tensor moves to a private mapping, so that
-    it is hashed only once.
+    A read through NumPy also ends the sharing. If `tensors` are constant, `module_tensors` are all of the module's.
+    Such a tensor then moves to one of `mappings`, which the caller watches, so that it is hashed only once.
     """
 
-    def __init__(self, tensors: list[torch.Tensor], *, are_constant: bool = False) -> None:
-        self._are_constant = are_constant
-        self._mappings: dict[int, mmap.mmap] = {}
+    def __init__(self, tensors: list[torch.Tensor], module_tensors: Collection[torch.Tensor] = ()) -> None:
+        self._module_tensors = module_tensors
+        self.mappings: dict[int, mmap.mmap] = {}
         self._tensors, self._clones = tensors, list(map(_clone_lazily, tensors))
         self._digests = {
             index: _compute_digest(tensors[index]) for index, clone in enumerate(self._clones) if clone is None
         }
 
     def has_changed(self) -> bool:
-        """A write to a mapped tensor is discarded instead."""
-        for mapping in self._mappings.values():
-            discard_writes(mapping)
         for index, (tensor, clone) in enumerate(zip(self._tensors, self._clones, strict=True)):
             if clone is not None:
                 # An assignment to `.data` replaces the memory, possibly with that of another shared tensor.
@@ -230,17 +227,18 @@ class _WatchedTensors:
                     return True
             if _compute_digest(tensor) != self._digests[index]:
                 return True
-            if clone is not None and self._are_constant and _get_layout(tensor)[1:] == _get_layout(clone)[1:]:
+            if clone is not None and self._module_tensors and _get_layout(tensor)[1:] == _get_layout(clone)[1:]:
                 self._map_tensor(index)
         return False
 
     def _map_tensor(self, index: int) -> None:
         tensor = self._tensors[index]
         address, storage = torch._C._data_address(tensor), tensor.untyped_storage()
-        if sum(torch._C._data_address(item) == address for item in filter(_is_plain_tensor, self._tensors)) > 1:
+        plain_tensors = filter(_is_plain_tensor, self._module_tensors)
+        if sum(torch._C._data_address(item) == address for item in plain_tensors) > 1:
             return  # A view must keep its base's memory.
         if is_mappable(values := torch.empty(0, dtype=torch.uint8).set_(storage).numpy()):
-            self._mappings[index], (mapped,) = ArrayFile([values]).map_arrays()
+            self.mappings[index], (mapped,) = ArrayFile([values]).map_arrays()
             storage = torch.from_numpy(mapped).untyped_storage()
             clone = tensor.data.set_(storage, tensor.storage_offset(), tensor.shape, tensor.stride())
             tensor.data = self._clones[index] = clone
@@ -294,7 +292,7 @@ class _WatchedCopy:
         # `load_weights` never writes to the constants, so their digests are computed at most once.
         trained_ids = set(map(id, self._trained_tensors.values()))
         constants = [tensor for tensor in self._tensors if id(tensor) not in trained_ids]
-        self._constants = _WatchedTensors(constants, are_constant=True)
+        self._constants = _WatchedTensors(constants, self._tensors)
         self._weights = _WatchedTensors(list(self._trained_tensors.values()))
 
     def load_weights(self, weights: Weights) -> None:
@@ -305,8 +303,10 @@ class _WatchedCopy:
 
     def undo_changes(self) -> bool:
         """Restore the attributes and small containers. Return False if another change may remain."""
-        if self._mapping is not None:
-            discard_writes(self._mapping)
+        for mapping in filter(has_writes, filter(None, (self._mapping, *self._constants.mappings.values()))):
+            if not self._is_fully_watched:
+                return False
+            discard_writes(mapping)
         if self._constants.has_changed() or self._weights.has_changed():
             return False
         if self._list_array_digests() != self._array_digests:

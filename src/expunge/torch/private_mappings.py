@@ -17,6 +17,8 @@ from expunge.models.memory_files import create_memory_descriptor
 
 # A smaller array is hashed faster than its pages are mapped again.
 MIN_MAPPED_BYTES = 16 * 1024
+# The flags of an entry of /proc/self/pagemap.
+_PRESENT_OR_SWAPPED_BITS, _FILE_PAGE_BIT = np.uint64(3 << 62), np.uint64(1 << 61)
 
 
 def is_mappable(item: Any) -> bool:
@@ -45,6 +47,18 @@ class ArrayFile:
         """Return a new private mapping, and the writable arrays in it."""
         mapping = mmap.mmap(self._descriptor, 0, access=mmap.ACCESS_COPY)
         return mapping, [np.ndarray(buffer=mapping, **layout) for layout in self._layouts]
+
+
+def has_writes(mapping: mmap.mmap) -> bool:
+    """A written page is present or swapped, and no longer that of the file. Without a page table, assume one."""
+    first_page = np.frombuffer(mapping, np.uint8).ctypes.data // mmap.PAGESIZE
+    try:
+        with open("/proc/self/pagemap", "rb", buffering=0) as file:
+            data = os.pread(file.fileno(), 8 * (len(mapping) // mmap.PAGESIZE), 8 * first_page)
+    except OSError:
+        return True
+    entries = np.frombuffer(data, np.uint64)
+    return bool(((entries & _PRESENT_OR_SWAPPED_BITS != 0) & (entries & _FILE_PAGE_BIT == 0)).any())
 
 
 def discard_writes(mapping: mmap.mmap) -> None:
