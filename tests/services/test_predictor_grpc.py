@@ -18,7 +18,8 @@ from expunge.cluster.credentials import write_certificates
 from expunge.cluster.ports import reserve_ports
 from expunge.config import ClusterConfig, EnsembleConfig, NodeConfig, ServingConfig, TlsConfig
 from expunge.services.predictor.batcher import WaitLimits
-from expunge.services.predictor.grpc_server import MAX_MESSAGE_BYTES, SERVICE_PATH
+from expunge.services.predictor.grpc_limits import MAX_MESSAGE_BYTES
+from expunge.services.predictor.grpc_server import SERVICE_PATH
 from expunge.transport import watched_files
 from tests.support.fake_serving import create_config, start_predictor
 from tests.support.waiting import wait_until_async

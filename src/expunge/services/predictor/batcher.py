@@ -82,9 +82,15 @@ class PredictionBatcher:
         group.inputs.extend(inputs)
         group.body_bytes += body_size
 
-    def get_extra_feature_count(self) -> int:
-        """Return the length of the vectors that a request may have beside its texts. Other ensembles ignore them."""
-        return max(item.specification.ensemble.extra_feature_count for item in self._loader.catalog.ensembles)
+    def get_extra_feature_count(self) -> int | None:
+        """Return the length of the vectors that a request may have beside its texts. Other ensembles ignore them.
+
+        Return None if the catalog may lack the ensemble that takes them: it is that of the configuration file, or of a
+        predictor that is cut off.
+        """
+        count = max(item.specification.ensemble.extra_feature_count for item in self._loader.catalog.ensembles)
+        is_known = self._loader.applied is not None and (count or self._lease.is_held(read_lease_clock()))
+        return count if is_known else None
 
     def check_waiting_requests(self) -> None:
         """Call this when the lease or the version changes, and periodically for the timeout."""

@@ -31,7 +31,7 @@ def parse_model_name(name: str, version: str) -> tuple[str | None, int | None]:
     ) if version else None
 
 
-def read_inputs(request: Any, feature_count: int, extra_count: int) -> list[Any]:
+def read_inputs(request: Any, feature_count: int, extra_count: int | None) -> list[Any]:
     tensors, raw_contents = request.inputs, request.raw_input_contents
     if not 1 <= len(tensors) <= MAX_INPUT_TENSOR_COUNT:
         raise InvalidInputError(f"a request must have 1 to {MAX_INPUT_TENSOR_COUNT} inputs, not {len(tensors)}")

@@ -4,7 +4,10 @@ Only a predictor with `[serving] grpc` imports this module.
 """
 
 import asyncio
+import contextlib
 import errno
+import os
+import socket
 from collections.abc import Awaitable, Callable
 from functools import partial
 from pathlib import Path
@@ -14,10 +17,11 @@ import grpc
 from google.protobuf.message import DecodeError
 
 from expunge.config import ProcessSettings, TlsConfig
-from expunge.errors import ExpungeError, InvalidInputError, NotFoundError
+from expunge.errors import ExpungeError, InvalidInputError, NotFoundError, UnavailableError
 from expunge.services.authorization import Authorizer
 from expunge.services.predictor import grpc_inference
 from expunge.services.predictor.batcher import PredictionBatcher
+from expunge.services.predictor.grpc_limits import SERVER_OPTIONS, CallLimiter
 from expunge.services.predictor.grpc_messages import MESSAGE_CLASSES, PACKAGE_NAME
 from expunge.services.predictor.metrics import PredictorMetrics
 from expunge.services.predictor.model_status import (
@@ -32,10 +36,8 @@ from expunge.transport.tls import load_identity
 from expunge.transport.watched_files import WatchedFiles
 
 SERVICE_PATH = f"/{PACKAGE_NAME}.GRPCInferenceService/"
-# A message is parsed on the event loop, where other predictions wait for it.
-MAX_MESSAGE_BYTES = 16 * 1024**2
-MAX_STREAMS_PER_CONNECTION = 1024
 MIN_PING_INTERVAL_MILLISECONDS = 5000
+DRAIN_POLL_SECONDS = 0.005
 _PUBLIC_METHODS = ("ServerLive", "ServerReady")
 # By HTTP status.
 _STATUS_CODES = {
@@ -96,6 +98,8 @@ class InferenceService(grpc.GenericRpcHandler):  # type: ignore[misc]
         self._status = status
         self._metrics = metrics
         self._feature_count = feature_count
+        self._limiter = CallLimiter()
+        self._is_stopping = False
         methods: dict[str, tuple[str, _Method]] = {
             "ServerLive": ("Empty", self._report_liveness),
             "ServerReady": ("Empty", self._report_readiness),
@@ -108,33 +112,53 @@ class InferenceService(grpc.GenericRpcHandler):  # type: ignore[misc]
         self._methods = {SERVICE_PATH + name: method for name, method in methods.items()}
 
     def service(self, call_details: grpc.HandlerCallDetails) -> grpc.RpcMethodHandler | None:
-        """Authorize a call from its metadata alone. The handler of a stream does not read its message."""
+        """Authorize a call from its metadata alone. The handler of a stream reads no message by itself."""
         if (method := self._methods.get(call_details.method)) is None:
             return None
         metadata = dict(call_details.invocation_metadata)
         try:
             if call_details.method.removeprefix(SERVICE_PATH) not in _PUBLIC_METHODS:
                 self._authorizer.check_scope(metadata.get("authorization", "").encode(errors="replace"), "predict")
+            if self._is_stopping:
+                raise UnavailableError("this predictor is shutting down; repeat the call at another one")
         except ExpungeError as error:
             return grpc.stream_unary_rpc_method_handler(partial(self._refuse_call, error))
-        return grpc.unary_unary_rpc_method_handler(partial(self._handle_call, *method, metadata))
+        return grpc.stream_unary_rpc_method_handler(partial(self._handle_call, *method, metadata))
 
-    async def _refuse_call(self, error: ExpungeError, _: object, context: grpc.aio.ServicerContext) -> bytes:
+    async def drain_calls(self, timeout_seconds: float) -> None:
+        """Refuse new calls, and wait up to `timeout_seconds` for the open ones."""
+        self._is_stopping = True
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout_seconds):
+                await asyncio.sleep(DRAIN_POLL_SECONDS)  # A call that `service` has just accepted is not counted yet.
+                while self._limiter.open_call_count:
+                    await asyncio.sleep(DRAIN_POLL_SECONDS)
+                await asyncio.sleep(DRAIN_POLL_SECONDS)  # gRPC's core writes the last responses.
+
+    async def _refuse_call(self, error: ExpungeError, _: object, context: grpc.aio.ServicerContext) -> None:
+        """A client's retry policy repeats only a status that no header or message has preceded."""
         self._metrics.count_responses(error.http_status)
-        context.set_code(_STATUS_CODES.get(error.http_status, grpc.StatusCode.INTERNAL))
-        context.set_details(str(error)[:_MAX_DETAILS_LENGTH])
-        context.set_trailing_metadata((("expunge-code", error.code),))
-        return b""
+        code = _STATUS_CODES.get(error.http_status, grpc.StatusCode.INTERNAL)
+        await context.abort(code, str(error)[:_MAX_DETAILS_LENGTH], (("expunge-code", error.code),))
 
     async def _handle_call(
-        self, class_name: str, method: _Method, metadata: dict[str, Any], data: bytes, context: grpc.aio.ServicerContext
-    ) -> bytes:
+        self, class_name: str, method: _Method, metadata: dict[str, Any], _: object, context: grpc.aio.ServicerContext
+    ) -> bytes | None:
+        refusal: ExpungeError
         try:
-            return await method(_Request(MESSAGE_CLASSES[class_name].FromString(data), metadata, len(data)))
+            data = await self._limiter.open_call(context)
+            try:
+                return await method(_Request(MESSAGE_CLASSES[class_name].FromString(data), metadata, len(data)))
+            finally:
+                self._limiter.close_call(data)
+                del data
         except DecodeError:
-            return await self._refuse_call(InvalidInputError("the request is no valid message"), None, context)
+            refusal = InvalidInputError("the request is no valid message")
         except ExpungeError as error:
-            return await self._refuse_call(error, None, context)
+            # The exception of `abort` is in a reference cycle, which must not keep the frames with the message.
+            refusal = error.with_traceback(None)
+        await self._refuse_call(refusal, None, context)
+        return None
 
     async def _infer(self, request: _Request) -> bytes:
         message = request.message
@@ -200,10 +224,8 @@ async def start_grpc_server(
     settings: ProcessSettings, service: InferenceService, max_connection_count: int
 ) -> grpc.aio.Server:
     serving, tls, host = settings.config.serving, settings.config.cluster.tls, settings.get_listen_host()
-    options = {
+    options = SERVER_OPTIONS | {
         "grpc.so_reuseport": int(serving.processes_per_node > 1),
-        "grpc.max_receive_message_length": MAX_MESSAGE_BYTES,
-        "grpc.max_concurrent_streams": MAX_STREAMS_PER_CONNECTION,
         "grpc.max_allowed_incoming_connections": max_connection_count,
         "grpc.max_connection_idle_ms": round(1000 * serving.idle_timeout_seconds),
         "grpc.server_handshake_timeout_ms": 1000 * HANDSHAKE_TIMEOUT_SECONDS,
@@ -218,3 +240,30 @@ async def start_grpc_server(
         raise OSError(errno.EADDRINUSE, f"the gRPC server cannot listen on {address}") from None
     await server.start()
     return server
+
+
+async def stop_grpc_server(server: grpc.aio.Server, port: int) -> None:
+    """End every remaining call with UNAVAILABLE, which clients repeat.
+
+    `Server.stop` ends those that it has not yet accepted with CANCELLED (github.com/grpc/grpc/issues/41785), and gRPC
+    has no other means to close a connection. So this first ends the output of each socket on the server's `port`.
+    """
+    with contextlib.ExitStack() as stack:
+        # Clients reconnect at once, so the search of all descriptors comes before the first shutdown.
+        sockets = [_duplicate_socket(int(name), port) for name in os.listdir("/dev/fd")]
+        for connection in map(stack.enter_context, filter(None, sockets)):
+            with contextlib.suppress(OSError):
+                connection.shutdown(socket.SHUT_WR)
+    await server.stop(0)
+
+
+def _duplicate_socket(descriptor: int, port: int) -> socket.socket | None:
+    """Return a duplicate of `descriptor`, which gRPC's threads may close at any time, if it is bound to `port`."""
+    with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
+        stack.callback(os.close, duplicate := os.dup(descriptor))
+        connection = socket.socket(fileno=duplicate)
+        stack.callback(connection.detach)
+        if connection.family in (socket.AF_INET, socket.AF_INET6) and connection.getsockname()[1] == port:
+            stack.pop_all()
+            return connection
+    return None

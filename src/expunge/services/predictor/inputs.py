@@ -7,10 +7,12 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from expunge.api import MAX_PREDICT_INPUTS, MAX_TEXT_BYTES
-from expunge.errors import InvalidInputError
+from expunge.errors import InvalidInputError, UnavailableError
 from expunge.models.base import Inputs, TextsWithFeatures, pack_texts
 
 MAX_VERSION = 2**53 - 1
+# The upper limit of the setting `extra_feature_count`.
+MAX_EXTRA_FEATURE_COUNT = 1024
 
 
 class TextWithFeatures(str):
@@ -49,10 +51,21 @@ def convert_features(values: ArrayLike, feature_count: int) -> list[NDArray[np.f
     return list(matrix)
 
 
-def add_features(texts: list[str], vectors: Sequence[ArrayLike | None], feature_count: int) -> list[str]:
-    """Return `texts` with their `vectors`. `feature_count` is 0 if no ensemble has `extra_feature_count`."""
-    if not feature_count:
+def require_extra_feature_count(extra_count: int | None) -> int:
+    """Return `extra_count`, which is 0 if no ensemble has `extra_feature_count`, and None if that is unknown."""
+    if extra_count is None:
+        raise UnavailableError("this predictor serves no version, so it cannot check `features` beside texts")
+    if not extra_count:
         raise InvalidInputError("no ensemble has extra_feature_count, so none takes `features` beside texts")
+    return extra_count
+
+
+def get_max_values_per_text(extra_count: int | None) -> int:
+    return 1 + (MAX_EXTRA_FEATURE_COUNT if extra_count is None else extra_count)
+
+
+def add_features(texts: list[str], vectors: Sequence[ArrayLike | None], feature_count: int) -> list[str]:
+    """Return `texts` with their `vectors`."""
     if len(vectors) != len(texts):
         raise InvalidInputError(f"the request has {len(texts)} texts, but {len(vectors)} feature vectors")
     rows = [np.zeros(feature_count) if vector is None else vector for vector in vectors]

@@ -24,7 +24,9 @@ from expunge.services.predictor.inputs import (
     check_input_count,
     check_text_sizes,
     convert_features,
+    get_max_values_per_text,
     parse_version,
+    require_extra_feature_count,
 )
 from expunge.services.predictor.predict_route import create_body_error
 from expunge.services.predictor.request_groups import ServedVersion
@@ -156,8 +158,10 @@ def read_features(tensor: InputTensor, binary_data: bytes | None, feature_count:
     return convert_features(values, feature_count)
 
 
-def read_inputs(tensors: list[InputTensor], trailing_data: bytes, feature_count: int, extra_count: int) -> list[Any]:
-    """`trailing_data` is the part of the body after the JSON object. `extra_count` is as in `add_features`."""
+def read_inputs(
+    tensors: list[InputTensor], trailing_data: bytes, feature_count: int, extra_count: int | None
+) -> list[Any]:
+    """`trailing_data` is the part of the body after the JSON object. `extra_count` is None if it is unknown."""
     parts, binary_size = [], 0
     for tensor in tensors:
         size = (tensor.parameters or Parameters()).binary_data_size
@@ -168,12 +172,15 @@ def read_inputs(tensors: list[InputTensor], trailing_data: bytes, feature_count:
     return read_tensors(parts, feature_count, extra_count)
 
 
-def read_tensors(parts: list[tuple[InputTensor, bytes | None]], feature_count: int, extra_count: int) -> list[Any]:
+def read_tensors(
+    parts: list[tuple[InputTensor, bytes | None]], feature_count: int, extra_count: int | None
+) -> list[Any]:
     """Each of the one or two `parts` has its binary data, or None if the tensor's `data` holds the elements."""
     if len(parts) == 1:
         return read_features(*parts[0], feature_count) if feature_count else read_texts(*parts[0])
-    if not extra_count:
+    if feature_count or extra_count == 0:
         raise InvalidInputError("a request has one input, unless an ensemble has extra_feature_count")
+    extra_count = require_extra_feature_count(extra_count)
     text_part, feature_part = sorted(parts, key=lambda part: part[0].name != "text")
     return add_features(read_texts(*text_part), read_features(*feature_part, extra_count), extra_count)
 
@@ -255,7 +262,7 @@ def create_infer_handler(
             raise InvalidInputError(f"Inference-Header-Content-Length exceeds the body's {len(body)} bytes")
         json_body = body[:json_size]
         extra_count = batcher.get_extra_feature_count()
-        check_value_count(json_body, MAX_PREDICT_INPUTS * max(feature_count, 1 + extra_count))
+        check_value_count(json_body, MAX_PREDICT_INPUTS * max(feature_count, get_max_values_per_text(extra_count)))
         try:
             request = decode_replacing_surrogates(decode_request, json_body)
             inputs = read_inputs(request.inputs, bytes(body[json_size:]), feature_count, extra_count)

@@ -21,6 +21,8 @@ from expunge.services.predictor.inputs import (
     check_text_sizes,
     check_vector_sizes,
     convert_features,
+    get_max_values_per_text,
+    require_extra_feature_count,
 )
 from expunge.services.predictor.request_groups import ServedVersion
 
@@ -107,10 +109,10 @@ def create_body_error(error: ValueError | msgspec.DecodeError) -> InvalidInputEr
     return InvalidInputError(f"invalid request body: {'not UTF-8' if isinstance(error, UnicodeError) else error}")
 
 
-def decode_texts(body: Body, extra_feature_count: int = 0) -> DecodedBody:
+def decode_texts(body: Body, extra_feature_count: int | None = 0) -> DecodedBody:
     is_large = len(body) > MAX_TEXT_BYTES
     if is_large:
-        check_value_count(body, MAX_PREDICT_INPUTS * (1 + extra_feature_count))
+        check_value_count(body, MAX_PREDICT_INPUTS * get_max_values_per_text(extra_feature_count))
     try:
         request = decode_replacing_surrogates(decode_text_body, body)
     except (msgspec.DecodeError, UnicodeError) as error:
@@ -118,7 +120,8 @@ def decode_texts(body: Body, extra_feature_count: int = 0) -> DecodedBody:
     if is_large:
         check_text_sizes(request.texts)
     if request.features is not None:
-        return add_features(request.texts, request.features, extra_feature_count), request.ensemble
+        extra_count = require_extra_feature_count(extra_feature_count)
+        return add_features(request.texts, request.features, extra_count), request.ensemble
     return request.texts, request.ensemble
 
 
@@ -190,7 +193,7 @@ def create_predict_handler(batcher: PredictionBatcher, feature_count: int, min_v
     def handle_request(connection: HttpConnection, index: int, body: Body) -> None:
         body_size = len(body)
         # A body with two lists cannot be split.
-        if body_size < 2 * DECODE_STEP_BYTES or (batcher.get_extra_feature_count() and b'"features"' in body):
+        if body_size < 2 * DECODE_STEP_BYTES or (batcher.get_extra_feature_count() != 0 and b'"features"' in body):
             inputs, name = decode_inputs(body)
             batcher.submit_request(connection, index, inputs, body_size, min_version, encode_prediction, name)
         else:

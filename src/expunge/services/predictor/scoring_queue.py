@@ -192,6 +192,9 @@ class ScoringQueue:
                 if loaded is not None and loaded.served.voting_shards:
                     return loaded
                 error = NoCleanModelError(f"no shard votes in version {self._lease.applied_version}")
+                catalog, name = self._loader.catalog, self._ensemble_name
+                if name is not None and catalog.get_ensemble(name).id != catalog.promoted_id:
+                    error = UnpromotedEnsembleError(f"no shard of ensemble {name} votes")
         for group in groups:
             group.refuse_requests(error)
         return None

@@ -149,6 +149,7 @@ class Predictor:
         http_limits = http_limits._replace(max_connection_count=connection_count - self._grpc_connection_count)
         self._http = HttpServer(routes.route_request, http_limits, self._metrics)
         self._grpc_server: Any = None
+        self._grpc_service: Any = None
 
     async def serve(self, stop: asyncio.Event) -> None:
         """Serve until `stop` is set. Then fail readiness, drain the connections, and release the lease."""
@@ -191,13 +192,17 @@ class Predictor:
         from expunge.services.predictor.grpc_server import InferenceService, start_grpc_server
 
         feature_count = self._settings.config.ensemble.feature_count
-        service = InferenceService(self._authorizer, self._batcher, self, self._metrics, feature_count)
-        self._grpc_server = await start_grpc_server(self._settings, service, self._grpc_connection_count)
+        self._grpc_service = InferenceService(self._authorizer, self._batcher, self, self._metrics, feature_count)
+        self._grpc_server = await start_grpc_server(self._settings, self._grpc_service, self._grpc_connection_count)
 
     async def _stop_grpc_server(self, timeout_seconds: float) -> None:
-        """Tell the clients to go elsewhere, and wait up to `timeout_seconds` for the calls in progress."""
+        """Wait up to `timeout_seconds` for the calls in progress, and close the connections."""
         if self._grpc_server is not None:
-            await self._grpc_server.stop(timeout_seconds)
+            from expunge.services.predictor.grpc_server import stop_grpc_server
+
+            await self._grpc_service.drain_calls(timeout_seconds)
+            await stop_grpc_server(self._grpc_server, self._settings.node.get_port("grpc"))
+            self._grpc_server = None
 
     def _stop_calls(self) -> None:
         self._rounds.stop_rounds()
