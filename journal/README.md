@@ -264,17 +264,13 @@ before the split into subpackages.
 - [A short page and error documents hide a directory of a bucket](bugs/s3-short-page-hides-directory.md)
 - [A plug-in's undeclared file changes, and one version gives two scores](bugs/plug-in-undeclared-file-changes-scores.md)
 - [One new machine beside an unmounted archive founds its cluster again](bugs/new-machine-misses-unmounted-archive.md)
-- [Exports, large ingests, gRPC calls and waves take gigabytes without a refusal](bugs/memory-has-no-bound.md)
 - [A running leader does not notice another writer in its archive](bugs/leader-misses-second-archive-writer.md)
 - [The health raises four false alarms](bugs/health-raises-false-alarms.md)
 - [Ledgers that cannot write are `healthy`](bugs/health-misses-unwritable-ledger.md)
 - [A cut link between two followers is `healthy`, and the leader's node may stop](bugs/health-misses-link-between-followers.md)
-- [gRPC clients never repeat a refusal, and some statuses mislead clients](bugs/grpc-refusals-are-not-retried.md)
-- [Concurrent exports deadlock a gateway, and abandoned receipts stall it](bugs/gateway-exports-deadlock-executor.md)
 - [Erased data outlives the purge in replicas, dead letters and backups](bugs/erased-data-outlives-purge-elsewhere.md)
 - [The correction of a record that is numbered 0 is refused](bugs/ingest-refuses-correction-of-record-0.md)
 - [A paused original's late write of several entries stops its replacement's next start](bugs/identity-late-entries-fork-the-archive.md)
-- [Behind nginx, an ingest without two stores reports a timeout of the gateways](bugs/nginx-ingest-hides-store-loss.md)
 - [Predictions stop if grantors restart while no leader can commit](bugs/serving-restarted-grantors.md)
 - [A slow prediction request gets 503 under frequent erasures](bugs/serving-slow-request-fails-under-erasures.md)
 - [Without a leader, a restarted predictor waits if the metadata store lacks the active version](bugs/serving-store-lacks-active-version.md)
@@ -901,3 +897,7 @@ No program can decide these cases. Each entry has the argument.
 - [An outage that ends during a reset costs a healthy unpromoted shard its checkpoints](bugs/jobs-outage-ends-during-reset.md)
 - [Resetting a module's table gives wrong scores beside state that is not watched](bugs/models-table-reset-keeps-unwatched-state.md)
 - [A view of a module's buffer keeps the first voter's values](bugs/models-view-of-buffer-goes-stale.md)
+- [Concurrent exports deadlock a gateway, and abandoned receipts stall it](bugs/gateway-exports-deadlock-executor.md)
+- [Exports, large ingests and gRPC calls take gigabytes without a refusal](bugs/memory-has-no-bound.md)
+- [gRPC clients never repeat a refusal, and some statuses mislead clients](bugs/grpc-refusals-are-not-retried.md)
+- [Behind nginx, an ingest without two stores reports a timeout of the gateways](bugs/nginx-ingest-hides-store-loss.md)

@@ -1,6 +1,6 @@
 # Concurrent exports deadlock a gateway, and abandoned receipts stall it
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -12,14 +12,28 @@ On 4 CPUs, eight exports of shards on other nodes never ended, and neither did a
 
 ## Cause
 
-Each export blocks a thread of the default executor on a read, whose digest needs a thread of the same executor. Receipts queue there without a limit.
+Each export blocked a thread of the default executor on a read, whose digest needs a thread of the same executor. Previews, exports of users and searches read in the same way.
+Receipts, results, reports and lists of ids queued there without a limit, and ran after their clients had left.
 
-## Proposed fix
+## Fix
 
-Give blocking reads and receipts their own executors. Bound the queue of receipts with 429, and drop a request whose client has left.
+- Every blocking read of a shard runs in `ShardService.run_reader`, whose executor has a thread for each pin.
+- A `QueryLimiter` runs two requests of each costly kind at once, and three exports of shards. Up to 256 others wait for 5 s, and then get 429.
+- `cancel_on_disconnect` ends the handler of every such route once its client has left. A cancelled call for a pin still releases the pin, which would delay purges.
 
-No fix was attempted, for lack of time. The receipts have no test.
+After the same flood, an ingest took 0.1 s and an erasure of 1,000 ids 0.5 s. The gateway peaked at 0.3 GB, not 1.7 GB.
+
+Rejected:
+
+- An executor for receipts with a bounded queue. A request has several steps in threads, so all queued ones would advance together, and all miss their clients' timeouts.
+- Freeing the slot of a cancelled request. Its thread cannot be interrupted, so clients with a short timeout would again fill the executor.
+- One limiter for all kinds. An export of one user would wait for the receipts of a wave.
+
+## Cost
+
+A burst of these requests can get 429, which the SDK waits out. A report and a list of receipts make one more call to the leader before they queue, so that they get 503 without one.
 
 ## Tests
 
-- `tests/services/test_concurrent_exports.py::test_exports_that_occupy_every_default_thread_read_their_segments`
+- `tests/services/test_concurrent_exports.py`
+- `tests/services/test_gateway_queries.py`

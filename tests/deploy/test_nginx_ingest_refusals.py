@@ -3,8 +3,6 @@
 import json
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from tests.deploy import test_nginx
 from tests.support.fake_serving import find_free_port
 from tests.support.machines import NODE_NAMES
@@ -33,7 +31,6 @@ def test_ingest_gets_503_without_a_leader_if_the_last_gateway_is_down(cluster, t
     assert "127.0.0.1:1/v1/records" in (tmp_path / "error.log").read_text()
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="journal/bugs/nginx-ingest-hides-store-loss.md")
 def test_ingest_reports_paused_stores(cluster, tmp_path):
     port, token, body = find_free_port(), cluster.secrets.token, {"records": [RECORD]}
     # A gateway with open connections to the stores waits for the whole timeout of a write.

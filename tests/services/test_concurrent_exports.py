@@ -7,18 +7,17 @@ from contextlib import suppress
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
-import pytest
-
 from expunge.errors import OverloadedError
-from expunge.services.gateway import routes, shards
+from expunge.protocol import ReleasePin
+from expunge.services.gateway import query_limiter, routes, shards
+from expunge.services.gateway.query_limiter import QueryLimiter
 from tests.support.store_cluster import run_store_cluster
 from tests.support.system import SPECIFICATION
-from tests.support.waiting import WAIT_SECONDS
+from tests.support.waiting import WAIT_SECONDS, wait_until_async
 
 # The size of asyncio's default executor on a machine of 4 CPUs.
 THREAD_COUNT = 8
 EXPORT_COUNT = 8
-READ_TIMEOUT_SECONDS = 3
 REPLY_BYTES = 200 * 1024**2
 MAX_UNSENT_BYTES = 4 * 1024**3
 ENSEMBLE = SimpleNamespace(specification=SPECIFICATION)
@@ -29,11 +28,10 @@ def create_service(objects):
     return shards.ShardService(SimpleNamespace(leader=leader, objects=objects, tombstones=AsyncMock()))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/gateway-exports-deadlock-executor.md")
 async def test_exports_that_occupy_every_default_thread_read_their_segments(tmp_path, monkeypatch, mock_s3):
     def read_segment(snapshot, access, *_):
         barrier.wait(WAIT_SECONDS)
-        stalled_reads.extend(wait([access.start_get(segment)], READ_TIMEOUT_SECONDS).not_done)
+        stalled_reads.extend(wait([access.start_get(segment)], WAIT_SECONDS).not_done)
         yield from ()
 
     barrier, stalled_reads = threading.Barrier(EXPORT_COUNT), []
@@ -48,14 +46,31 @@ async def test_exports_that_occupy_every_default_thread_read_their_segments(tmp_
     assert not stalled_reads
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/memory-has-no-bound.md")
 async def test_unsent_exports_are_bounded(monkeypatch):
     """The replies are unallocated zeros, which no client reads."""
     monkeypatch.setattr(routes, "fetch_requested_shard", AsyncMock(return_value=(ENSEMBLE, 0)))
     monkeypatch.setattr(shards, "read_shard_records", lambda *_: [])
     monkeypatch.setattr(shards, "encode_arrow_records", lambda table: memoryview(bytes(REPLY_BYTES)))
-    core_routes, responses = SimpleNamespace(_context=None, shards=create_service(Mock())), []
+    monkeypatch.setattr(query_limiter, "MAX_WAIT_SECONDS", 0)
+    limiter, responses = QueryLimiter("exports", routes.MAX_CONCURRENT_EXPORTS, 1024**4), []
+    core_routes = SimpleNamespace(_context=None, shards=create_service(Mock()), export_limiter=limiter)
     with suppress(OverloadedError):
         for _ in range(24):
             responses.append(await routes.CoreRoutes.export_shard(core_routes, None))
-    assert len(responses) * REPLY_BYTES <= MAX_UNSENT_BYTES
+    assert 0 < len(responses) * REPLY_BYTES <= MAX_UNSENT_BYTES
+
+
+async def test_pin_that_is_granted_after_its_cancellation_is_released():
+    async def call_leader(request, timeout_seconds=None):
+        requests.append(request)
+        await may_answer.wait()
+        return SimpleNamespace(id=7)
+
+    requests, may_answer = [], asyncio.Event()
+    service = shards.ShardService(SimpleNamespace(leader=SimpleNamespace(call=call_leader)))
+    export = asyncio.create_task(service.export_records(ENSEMBLE, 0))
+    await wait_until_async(lambda: requests)
+    export.cancel()
+    may_answer.set()
+    await asyncio.wait([export])
+    assert export.cancelled() and requests[1:] == [ReleasePin(7)]

@@ -22,6 +22,11 @@ from tests.support.arrow_streams import encode_stream
 MAX_BYTES = 16 * LARGE_BODY_BYTES
 
 
+def create_routes(memory_bytes, ensemble_count=1):
+    settings, catalog = Mock(memory_bytes=memory_bytes), Mock(ensembles=[Mock()] * ensemble_count)
+    return CoreRoutes(Mock(ensemble=EnsembleConfig(), tombstone_key=bytes(32), settings=settings, catalog=catalog))
+
+
 async def test_small_reservation_does_not_pass_a_waiting_one_that_exceeds_the_budget():
     budget, admitted_sizes = IngestBudget(100 / MEMORY_SHARE), []
 
@@ -75,12 +80,11 @@ def encode_dictionary_body(dictionary_size):
     return encode_stream(pa.table({"user_id": range(100), "text": texts, "label": [0] * 100}))
 
 
+@pytest.mark.parametrize(("ensemble_count", "memory_bytes"), [(1, 10_000_000), (4, 40_000_000)])
 @pytest.mark.parametrize("dictionary_size", [1, 20], ids=["small body", "large body"])
-async def test_arrow_body_reserves_its_decoded_size(dictionary_size, monkeypatch):
+async def test_arrow_body_reserves_its_decoded_size(dictionary_size, ensemble_count, memory_bytes, monkeypatch):
     monkeypatch.setattr(ingest_budget, "MAX_WAIT_SECONDS", 0)
-    routes = CoreRoutes(
-        Mock(ensemble=EnsembleConfig(), tombstone_key=bytes(32), settings=Mock(memory_bytes=10_000_000 / MEMORY_SHARE))
-    )
+    routes = create_routes(memory_bytes / MEMORY_SHARE, ensemble_count)
     has_started, may_finish = asyncio.Event(), asyncio.Event()
 
     async def ingest_tables(tables, is_bulk):

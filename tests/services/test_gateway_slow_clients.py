@@ -3,7 +3,7 @@
 import asyncio
 import socket
 from types import SimpleNamespace
-from unittest.mock import AsyncMock, Mock
+from unittest.mock import AsyncMock
 
 import pytest
 import uvicorn
@@ -12,10 +12,9 @@ from starlette.responses import StreamingResponse
 
 from expunge.api import ARROW_CONTENT_TYPE, IngestResult
 from expunge.client.session import RETRYABLE_STATUSES
-from expunge.config import EnsembleConfig
 from expunge.errors import OverloadedError, UnavailableError
 from expunge.services.gateway import http, http_protocol, ingest_budget, server
-from expunge.services.gateway.routes import CoreRoutes
+from tests.services.test_gateway_ingest_budget import create_routes
 from tests.support.waiting import wait_until_async
 
 LARGE_CHUNK = bytes(2 * http.LARGE_BODY_BYTES)
@@ -36,7 +35,7 @@ async def receive_large_body():
 async def test_slow_upload_releases_the_budget_and_reserves_it_again_when_complete(monkeypatch):
     monkeypatch.setattr(ingest_budget, "UPLOAD_RESERVATION_SECONDS", 0.05, raising=False)
     routes, messages = (
-        CoreRoutes(Mock(ensemble=EnsembleConfig(), tombstone_key=bytes(32), settings=Mock(memory_bytes=1))),
+        create_routes(memory_bytes=1),
         asyncio.Queue(),
     )
     reserved_sizes = []

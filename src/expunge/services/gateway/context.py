@@ -10,6 +10,7 @@ from expunge.protocol import GetCatalog, GetLedgerHead, Reply, Request
 from expunge.services.agent.client import AgentLedger, AgentLink
 from expunge.services.bases.client import STORE_TIMEOUT_SECONDS, replicate_base
 from expunge.services.bases.protocol import StoreBase
+from expunge.services.gateway.store_probe import probe_stores
 from expunge.services.leader_client import LeaderClient
 from expunge.services.tombstone_follower import TombstoneFollower
 from expunge.storage.ledger.check import find_missing_entry
@@ -57,6 +58,11 @@ class GatewayContext:
         if await http_request.is_disconnected():
             raise UnavailableError("the client has closed the connection, so the request was not applied")
         return await self.leader.call(change)
+
+    async def probe_stores(self) -> None:
+        """Raise UnavailableError if too few stores run to confirm a write. With a bucket, a write needs none."""
+        if self.settings.config.cluster.s3 is None:
+            await probe_stores(self._pool, self.nodes)
 
     async def replicate_base(self, digest: str) -> None:
         await replicate_base(self._pool, self.nodes, digest)

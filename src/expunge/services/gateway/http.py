@@ -2,11 +2,12 @@
 
 import asyncio
 import codecs
+import functools
 import io
 import logging
 import time
 import traceback
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Iterable
 from dataclasses import dataclass, field
 from typing import Annotated, Any, TypeVar
 
@@ -19,7 +20,7 @@ from starlette.requests import Request
 from starlette.responses import Response, StreamingResponse
 from starlette.routing import Route
 
-from expunge.api import ARROW_CONTENT_TYPE, MAX_ERASURE_IDS, ErrorBody
+from expunge.api import MAX_ERASURE_IDS, ErrorBody
 from expunge.config import Scope
 from expunge.data.records.json_limits import check_value_count
 from expunge.data.records.json_strings import has_repeated_key
@@ -50,6 +51,7 @@ _RESPONSE_CHUNK_BYTES = 4 * 1024**2
 MAX_BODY_VALUE_COUNT = 2 * MAX_ERASURE_IDS
 
 Body = TypeVar("Body")
+Handler = Callable[[Request], Awaitable[Response]]
 # Internal calls carry integers of 64 bits.
 QueryInteger = Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)]
 
@@ -70,7 +72,7 @@ class Endpoint:
     # None: the route needs no token.
     scope: Scope | None
     # Its docstring describes the route in the OpenAPI document.
-    handler: Callable[[Request], Awaitable[Response]]
+    handler: Handler
     contract: Contract = field(default_factory=Contract)
 
     def describe_operation(self) -> Operation:
@@ -84,16 +86,27 @@ def get_caller(request: Request) -> Caller:
     return caller
 
 
-def create_arrow_response(data: memoryview) -> Response:
-    """Send `data` in chunks, because uvloop closes the connection after a write of 2 GiB."""
+class ChunkedResponse(StreamingResponse):
+    """Sends `data` in chunks, because uvloop closes the connection after a write of 2 GiB.
 
-    async def iterate_chunks() -> AsyncIterator[memoryview]:
-        for offset in range(0, len(data), _RESPONSE_CHUNK_BYTES):
-            yield data[offset : offset + _RESPONSE_CHUNK_BYTES]
+    It calls `release_data` once it has sent `data`, or has failed to.
+    """
 
-    return StreamingResponse(
-        iterate_chunks(), headers={"Content-Length": str(len(data))}, media_type=ARROW_CONTENT_TYPE
-    )
+    def __init__(self, data: memoryview, media_type: str, release_data: Callable[[], None]) -> None:
+        async def iterate_chunks() -> AsyncGenerator[memoryview, None]:
+            for offset in range(0, len(data), _RESPONSE_CHUNK_BYTES):
+                yield data[offset : offset + _RESPONSE_CHUNK_BYTES]
+
+        self._chunks = iterate_chunks()
+        super().__init__(self._chunks, headers={"Content-Length": str(len(data))}, media_type=media_type)
+        self._release_data = release_data
+
+    async def __call__(self, scope: types.Scope, receive: types.Receive, send: types.Send) -> None:
+        try:
+            await super().__call__(scope, receive, send)
+        finally:
+            self._release_data()
+            await self._chunks.aclose()  # A traceback may refer to it until the next garbage collection.
 
 
 def create_json_response(content: object, status_code: int = 200) -> Response:
@@ -186,6 +199,38 @@ class IncompleteBodyError(UnavailableError):
     http_status = 408
 
 
+def cancel_on_disconnect(handler: Handler) -> Handler:
+    """Return `handler`, which must change nothing, such that it is cancelled once its client has left."""
+
+    @functools.wraps(handler)
+    async def handle_request(request: Request) -> Response:
+        is_body_read, timeout = asyncio.Event(), asyncio.timeout(None)
+
+        async def receive_message() -> types.Message:
+            if not (message := await request.receive()).get("more_body"):
+                is_body_read.set()
+            return message
+
+        async def watch_connection() -> None:
+            if request.method != "GET":
+                await is_body_read.wait()
+            await wait_for_disconnect(request)
+            timeout.reschedule(0)
+
+        watcher = asyncio.create_task(watch_connection())
+        try:
+            async with timeout:
+                return await handler(Request(request.scope, receive_message))
+        except TimeoutError:
+            if not timeout.expired():
+                raise
+            raise IncompleteBodyError("the client has closed the connection") from None
+        finally:
+            watcher.cancel()
+
+    return handle_request
+
+
 async def _receive_chunks(request: Request) -> AsyncIterator[bytes]:
     has_more_chunks, byte_count, waited_seconds = True, 0, 0.0
     while has_more_chunks:
@@ -266,7 +311,7 @@ class GatewayApplication(Starlette):
         finally:
             self._open_requests.remove(timeout)
 
-    def _wrap_handler(self, endpoint: Endpoint) -> Callable[[Request], Awaitable[Response]]:
+    def _wrap_handler(self, endpoint: Endpoint) -> Handler:
         async def handle_request(request: Request) -> Response:
             request.scope["body_size"] = 0
             try:

@@ -2,8 +2,10 @@
 
 import asyncio
 import contextlib
+import math
 from collections.abc import Awaitable, Callable
 from functools import partial
+from itertools import accumulate
 from typing import NamedTuple, TypeVar
 
 import msgspec
@@ -50,7 +52,12 @@ MAX_ATTEMPTS = 3
 MIN_BULK_BYTES = 1024**2
 # While the leader refuses such a body, it waits this many times before its 429, after which it is uploaded again.
 MAX_BULK_WAIT_COUNT = 15
+# The same for each later batch of one request, which can no longer be refused. deploy/nginx.conf waits 2 minutes.
+MAX_LATER_WAIT_COUNT = 60
 BULK_WAIT_SECONDS = 1
+# A batch holds each record, with two hashes, once for each ensemble. Its encoding takes three times its size.
+MAX_BATCH_BYTES = 256 * 1024**2
+HASH_BYTES_PER_ROW = 32
 STORE_REPORT_SECONDS = 2
 # Up to this ratio of decoded size to body size, the reservation of an Arrow body also covers its records.
 MAX_UNRESERVED_EXPANSION = 2
@@ -63,6 +70,15 @@ class _ExpandingBodyError(Exception):
 class StoredTable(NamedTuple):
     result: IngestResult
     # The indexes of the table's rows that the result does not count as accepted.
+    suppressed_rows: np.ndarray
+    expired_rows: np.ndarray
+
+
+class _StoredPart(NamedTuple):
+    """The consecutive rows of one batch. The fields with row indexes are those of EncodedBatch."""
+
+    row_count: int
+    batch_number: int
     suppressed_rows: np.ndarray
     expired_rows: np.ndarray
 
@@ -164,10 +180,6 @@ class Ingestor:
         await self._check_records(table, body, is_arrow=True)
         if decoded_bytes < MIN_BULK_BYTES:
             return (await self.queue.submit_item(table, table.nbytes + REQUEST_OVERHEAD_BYTES)).result
-        with contextlib.suppress(DiskFullError):
-            return (await self._ingest_tables([table], is_bulk=True))[0].result
-        # The leader may not have known yet that the stores need a compaction.
-        await asyncio.sleep(STORE_REPORT_SECONDS)
         return (await self._ingest_tables([table], is_bulk=True))[0].result
 
     async def ingest_items(
@@ -212,11 +224,29 @@ class Ingestor:
         return ArrowBody.decode_bodies(streams)
 
     async def _ingest_tables(self, tables: list[pa.Table], is_bulk: bool = False) -> list[StoredTable]:
+        """Store `tables` as one batch, or as several of about MAX_BATCH_BYTES."""
+        table = concatenate_records(tables)
+        parts = [await self._store_batch(table, is_bulk, MAX_BULK_WAIT_COUNT * is_bulk)]
+        while (table := table.slice(parts[-1].row_count)).num_rows:
+            try:
+                parts.append(await self._store_batch(table, is_bulk, MAX_LATER_WAIT_COUNT))
+            except (OverloadedError, DiskFullError) as error:  # The caller would take either for a refusal.
+                raise UnavailableError(f"only some records are stored; repeat the request: {error}") from error
+        return _split_results(tables, parts)
+
+    async def _store_batch(self, table: pa.Table, is_bulk: bool, max_wait_count: int) -> _StoredPart:
+        if is_bulk:
+            with contextlib.suppress(DiskFullError):
+                return await self._repeat_closed_attempts(table, is_bulk, max_wait_count)
+            # The leader may not have known yet that the stores need a compaction.
+            await asyncio.sleep(STORE_REPORT_SECONDS)
+        return await self._repeat_closed_attempts(table, is_bulk, max_wait_count)
+
+    async def _repeat_closed_attempts(self, table: pa.Table, is_bulk: bool, max_wait_count: int) -> _StoredPart:
         # The data is a set, so a batch whose commit was not confirmed can be written again.
         for attempt_index in range(MAX_ATTEMPTS):
             try:
-                batch, batch_number = await self._commit_batch(concatenate_records(tables), is_bulk)
-                return _split_results(tables, batch, batch_number)
+                return await self._commit_batch(table, is_bulk, max_wait_count)
             except AttemptClosedError:
                 continue
             except (OverloadedError, DiskFullError) as error:
@@ -227,16 +257,18 @@ class Ingestor:
                 raise
         raise UnavailableError(f"the leader closed {MAX_ATTEMPTS} ingest attempts in a row")
 
-    async def _open_attempt(self, is_bulk: bool) -> IngestAttempt:
-        for _ in range(MAX_BULK_WAIT_COUNT if is_bulk else 0):
+    async def _open_attempt(self, is_bulk: bool, max_wait_count: int) -> IngestAttempt:
+        for _ in range(max_wait_count):
             with contextlib.suppress(OverloadedError):
                 return await self._context.leader.call(OpenIngest(is_bulk))
             await asyncio.sleep(BULK_WAIT_SECONDS)
         return await self._context.leader.call(OpenIngest(is_bulk))
 
-    async def _commit_batch(self, table: pa.Table, is_bulk: bool) -> tuple[EncodedBatch, int]:
+    async def _commit_batch(self, table: pa.Table, is_bulk: bool, max_wait_count: int) -> _StoredPart:
+        """Store the first rows of `table`, as many as fit a batch."""
         leader = self._context.leader
-        attempt = await self._open_attempt(is_bulk)
+        attempt = await self._open_attempt(is_bulk, max_wait_count)
+        table = _select_batch_rows(table, len(attempt.catalog.ensembles))
         self._declare_fields(attempt.catalog)
         self.queue.delay_next_group(attempt.pause_seconds)
         try:
@@ -249,7 +281,7 @@ class Ingestor:
             raise
         user_prefixes = batch.user_prefixes if batch.accepted_count <= MAX_BATCH_USER_COUNT else None
         request = CommitBatch(attempt.attempt_id, batch_object, batch.routes, is_bulk, user_prefixes)
-        return batch, await leader.call(request)
+        return _StoredPart(table.num_rows, await leader.call(request), batch.suppressed_rows, batch.expired_rows)
 
     async def _write_batch(self, table: pa.Table, attempt: IngestAttempt) -> tuple[EncodedBatch, BatchObject | None]:
         context = self._context
@@ -279,12 +311,27 @@ def _is_expanding(stream: ArrowBody, body: bytes) -> bool:
     return stream.decoded_bytes > max(MIN_THREAD_BYTES, MAX_UNRESERVED_EXPANSION * len(body))
 
 
-def _split_results(tables: list[pa.Table], batch: EncodedBatch, batch_number: int) -> list[StoredTable]:
-    results, start = [], 0
+def _select_batch_rows(table: pa.Table, ensemble_count: int) -> pa.Table:
+    """Return a prefix of `table` whose batch has at most about MAX_BATCH_BYTES. Only a single row may exceed that."""
+    while table.num_rows > 1:
+        batch_count = math.ceil(ensemble_count * (table.nbytes + HASH_BYTES_PER_ROW * table.num_rows) / MAX_BATCH_BYTES)
+        if batch_count <= 1:
+            break
+        table = table.slice(0, math.ceil(table.num_rows / batch_count))
+    return table
+
+
+def _split_results(tables: list[pa.Table], parts: list[_StoredPart]) -> list[StoredTable]:
+    offsets = list(accumulate((part.row_count for part in parts[:-1]), initial=0))
+    all_suppressed = np.concatenate(
+        [part.suppressed_rows + offset for part, offset in zip(parts, offsets, strict=True)]
+    )
+    all_expired = np.concatenate([part.expired_rows + offset for part, offset in zip(parts, offsets, strict=True)])
+    results, start, batch_number = [], 0, max(part.batch_number for part in parts)
     for table in tables:
         end = start + table.num_rows
-        rows = batch.suppressed_rows[(batch.suppressed_rows >= start) & (batch.suppressed_rows < end)] - start
-        expired_rows = batch.expired_rows[slice(*batch.expired_rows.searchsorted((start, end)))] - start
+        rows = all_suppressed[(all_suppressed >= start) & (all_suppressed < end)] - start
+        expired_rows = all_expired[slice(*all_expired.searchsorted((start, end)))] - start
         accepted_count = table.num_rows - len(rows) - len(expired_rows)
         dates = table["created_at"]
         undated_count = dates.null_count and dates.null_count - dates.take(rows).null_count

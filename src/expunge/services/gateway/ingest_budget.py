@@ -1,4 +1,4 @@
-"""Bounds the memory of large ingests. One takes about four times its body, so it waits before its body is read."""
+"""Bounds the memory of large ingests. One takes several times its body, so it waits before its body is read."""
 
 import asyncio
 from collections.abc import AsyncIterator
@@ -42,9 +42,10 @@ class IngestBudget:
 
 
 class Reservation:
-    """The part of `budget` that one request holds until `aclose`."""
+    """The part of `budget` that one request holds until `aclose`. Each byte counts once for each ensemble."""
 
-    def __init__(self, budget: IngestBudget) -> None:
+    def __init__(self, budget: IngestBudget, ensemble_count: int = 1) -> None:
+        self._ensemble_count = ensemble_count
         self._budget = budget
         self._exit_stack = AsyncExitStack()
         self._expiry: asyncio.Task[None] | None = None
@@ -55,7 +56,8 @@ class Reservation:
         # A complete upload waits until each preceding waiter could be admitted and its reservation could expire.
         # With a shorter timeout, slow uploads would refuse each other on every retry.
         extra_wait_seconds = 0 if self._expiry is None else MAX_WAIT_SECONDS + UPLOAD_RESERVATION_SECONDS
-        await self._exit_stack.enter_async_context(self._budget.reserve_bytes(byte_count, extra_wait_seconds))
+        reservation = self._budget.reserve_bytes(self._ensemble_count * byte_count, extra_wait_seconds)
+        await self._exit_stack.enter_async_context(reservation)
 
     async def start_upload(self, byte_count: int) -> None:
         """Reserve `byte_count` for UPLOAD_RESERVATION_SECONDS, unless `finish_upload` follows in that time."""

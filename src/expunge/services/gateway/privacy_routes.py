@@ -2,13 +2,16 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import ipaddress
 import logging
 import math
 import time
 from collections import Counter
+from collections.abc import Callable
 from datetime import datetime
-from typing import Annotated
+from functools import partial
+from typing import Annotated, TypeVar
 
 import msgspec
 import pyarrow as pa
@@ -53,13 +56,15 @@ from expunge.services.gateway.erasure_requests import (
 )
 from expunge.services.gateway.http import (
     Endpoint,
-    create_arrow_response,
+    cancel_on_disconnect,
     create_json_response,
     decode_body,
     decode_query,
     get_caller,
     read_body,
 )
+from expunge.services.gateway.ingest import MIN_THREAD_BYTES
+from expunge.services.gateway.query_limiter import QueryLimiter
 from expunge.services.gateway.receipt_issuer import ReceiptIssuer
 from expunge.services.gateway.shards import ShardService
 from expunge.services.gateway.user_matches import HashedUsers, UserReader, hash_users, select_results
@@ -68,7 +73,11 @@ from expunge.transport.secrets_file import watch_secrets
 
 logger = logging.getLogger(__name__)
 
+Result = TypeVar("Result")
+
 MAX_USER_REQUEST_BYTES = 64 * 1024
+# Of each kind of query. Those that hold the GIL gain nothing from more, and ingests and erasures share their executor.
+MAX_CONCURRENT_QUERIES = 2
 
 
 class ReportQuery(Struct, forbid_unknown_fields=True):
@@ -87,14 +96,19 @@ class PrivacyRoutes:
     def __init__(self, context: GatewayContext, shards: ShardService, search: DamagedIdSearch) -> None:
         self._context = context
         self._search = search
+        self._shards = shards
         self._previews = UserReader(context, shards)
         # An access request does not queue behind a long preview.
         self._exports = UserReader(context, shards)
         self._issuer = ReceiptIssuer(context)
+        memory_bytes = context.settings.memory_bytes
+        self._export_limiter = QueryLimiter("exports of users", MAX_CONCURRENT_QUERIES, memory_bytes)
+        self._report_limiter = QueryLimiter("receipts, results and reports", MAX_CONCURRENT_QUERIES, memory_bytes)
+        self._list_limiter = QueryLimiter("lists of ids", MAX_CONCURRENT_QUERIES, memory_bytes)
         self._get_public_keys = watch_secrets(context.settings).derive_value(describe_public_keys)
 
     def list_endpoints(self) -> list[Endpoint]:
-        return [
+        endpoints = [
             Endpoint("POST", "/v1/receipts", "erase", self.create_receipt, Contract(SignedReceipt, [ReceiptRequest])),
             Endpoint(
                 "POST", "/v1/user-receipts", "erase", self.create_user_receipts, Contract(UserReceipts, [UserIdList])
@@ -136,6 +150,7 @@ class PrivacyRoutes:
             Endpoint("POST", "/v1/id-checks", "erase", self.check_ids, Contract(CanonicalIdList, [UserIdList])),
             Endpoint("GET", "/v1/erasure-report", "erase", self.get_report, Contract(ErasureReport, query=ReportQuery)),
         ]
+        return [dataclasses.replace(item, handler=cancel_on_disconnect(item.handler)) for item in endpoints]
 
     async def create_receipt(self, request: Request) -> Response:
         """Sign the current state of one erasure, or of every erasure that names one user."""
@@ -152,13 +167,21 @@ class PrivacyRoutes:
 
     async def create_user_receipts(self, request: Request) -> Response:
         """Sign a separate receipt for each of up to 20,000 users."""
-        id_list = await self._read_id_list(request)
-        if (user_count := len(id_list.user_ids)) > MAX_RECEIPT_USERS:
-            raise InvalidInputError(f"user_ids must hold at most {MAX_RECEIPT_USERS} items, not {user_count}")
-        user_ids = await self._normalize_id_list(id_list)
-        if not id_list.verbatim_ids:
+
+        def decode_user_ids(body: bytes) -> tuple[list[str], bool]:
+            id_list = decode_body(body, UserIdList)
+            if (user_count := len(id_list.user_ids)) > MAX_RECEIPT_USERS:
+                raise InvalidInputError(f"user_ids must hold at most {MAX_RECEIPT_USERS} items, not {user_count}")
+            return self._normalize_id_list(id_list), bool(id_list.verbatim_ids)
+
+        async def encode_receipts() -> memoryview:
+            return memoryview(msgspec.json.encode(UserReceipts(await self._issuer.issue_user_receipts(user_ids))))
+
+        user_ids, is_verbatim = await self._read_list(request, decode_user_ids)
+        if not is_verbatim:
             await self._check_damaged_spellings(user_ids)
-        return create_json_response(UserReceipts(await self._issuer.issue_user_receipts(user_ids)))
+        await self._context.fetch_catalog()  # Without a leader, a queued request would get 429 in place of 503.
+        return await self._report_limiter.build_response(encode_receipts, "application/json")
 
     async def get_receipt_key(self, request: Request) -> Response:
         """Return the public keys that verify this cluster's receipts."""
@@ -166,7 +189,6 @@ class PrivacyRoutes:
 
     async def export_user(self, request: Request) -> Response:
         """Return the remaining records of one user as an Arrow IPC stream."""
-        context, schema = self._context, get_record_schema(self._context.ensemble)
         user_id, is_verbatim = await self._read_user_id(request)
         if not is_verbatim and (damaged_ids := await self._search.find_damaged_ids([user_id])):
             raise InvalidInputError(
@@ -174,12 +196,17 @@ class PrivacyRoutes:
                 " spelling of the id, which `expunge erase --dry-run` shows. Export the id and each of those spellings"
                 " with --verbatim-ids (verbatim_ids in a request)"
             )
-        users, tables = await self._read_user_records(user_id)
+        encode_records = partial(self._encode_user_records, await self._hash_user(user_id), describe_caller(request))
+        return await self._export_limiter.build_response(encode_records, api.ARROW_CONTENT_TYPE)
+
+    async def _encode_user_records(self, users: HashedUsers, caller_fields: dict[str, str | None]) -> memoryview:
+        context, schema = self._context, get_record_schema(self._context.ensemble)
+        tables = await self._exports.read_records(users, [*schema.names, "revision"])
         audit_fields = {
             # The user's hash is keyed. Hashing it again keeps the log from being joined with the ledger.
             "user_pseudonym": blake3(users.hashes.tobytes(), derive_key_context="expunge access log").hexdigest(8),
             "record_count": sum(map(len, tables)),
-            **describe_caller(request),
+            **caller_fields,
         }
         logger.info("exported the records of a user", extra=audit_fields)
 
@@ -187,12 +214,13 @@ class PrivacyRoutes:
             records = (select_record_columns(table, context.ensemble) for table in tables)
             return encode_arrow_records(concatenate_records([schema.empty_table(), *records]).sort_by("created_at"))
 
-        return create_arrow_response(await asyncio.to_thread(encode_records))
+        return await self._shards.run_reader(lambda _: encode_records())
 
     async def search_conflicts(self, request: Request) -> Response:
         """List the ids for which one user has several different records. It returns no content of a record."""
         user_id, _ = await self._read_user_id(request)
-        _, tables = await self._read_user_records(user_id)
+        read_records = partial(self._exports.read_records, await self._hash_user(user_id), ["record_id"])
+        tables = await self._export_limiter.run_query(read_records)
         counts = Counter(record_id for table in tables for record_id in table["record_id"].drop_null().to_pylist())
         return create_json_response(ConflictList([record_id for record_id, count in counts.items() if count > 1]))
 
@@ -207,48 +235,69 @@ class PrivacyRoutes:
 
     async def check_ids(self, request: Request) -> Response:
         """Return the canonical spelling of each user id, or null if it is invalid. It reads no record."""
-        body = await self._read_id_list(request)
-        if len(body.user_ids) > api.MAX_ERASURE_IDS:
-            raise InvalidInputError(f"user_ids must hold at most {api.MAX_ERASURE_IDS} items, not {len(body.user_ids)}")
-        arguments = (body.user_ids, self._context.ensemble, bool(body.verbatim_ids))
-        return create_json_response(CanonicalIdList(await asyncio.to_thread(list_canonical_ids, *arguments)))
+
+        def decode_canonical_ids(body: bytes) -> CanonicalIdList:
+            id_list = decode_body(body, UserIdList)
+            if (id_count := len(id_list.user_ids)) > api.MAX_ERASURE_IDS:
+                raise InvalidInputError(f"user_ids must hold at most {api.MAX_ERASURE_IDS} items, not {id_count}")
+            ensemble = self._context.ensemble
+            return CanonicalIdList(list_canonical_ids(id_list.user_ids, ensemble, bool(id_list.verbatim_ids)))
+
+        return create_json_response(await self._read_list(request, decode_canonical_ids))
 
     async def search_damaged_ids(self, request: Request) -> Response:
         """List the damaged spellings of these ids, such as `7.0` for `7`, that still have records."""
-        body = await asyncio.to_thread(decode_body, await read_body(request, api.MAX_JSON_BODY_BYTES), TargetList)
-        if not (body.user_ids or body.records):  # After an erasure of records, a client of 0.8.0 sends no id.
+
+        def decode_targets(body: bytes) -> ErasureTargets | None:
+            targets = decode_body(body, TargetList)
+            return self._normalize_target_list(targets) if targets.user_ids or targets.records else None
+
+        # After an erasure of records, a client of 0.8.0 sends no id.
+        if (targets := await self._read_list(request, decode_targets)) is None:
             return create_json_response(DamagedIdList([]))
-        targets = await self._normalize_target_list(body)
         damaged_ids = await self._search.find_uncovered_ids(targets.user_ids, targets.record_ids)
         return create_json_response(DamagedIdList(damaged_ids))
 
     async def search_erased_spellings(self, request: Request) -> Response:
         """List the ids that ingest refuses because their other spelling is erased. It reads no record."""
-        user_ids = pa.array(await self._read_user_ids(request), pa.large_string())
+        user_ids = pa.array(await self._read_list(request, self._decode_user_ids), pa.large_string())
         return create_json_response(IdIndexList((await self._search.erased_spellings.find_rows(user_ids)).tolist()))
 
     async def preview_records(self, request: Request) -> Response:
         """Count the stored records with each of these ids. It erases nothing."""
-        body = await asyncio.to_thread(decode_body, await read_body(request, api.MAX_JSON_BODY_BYTES), RecordKeyList)
-        targets = await self._normalize_target_list(TargetList([], body.records, body.verbatim_ids))
+
+        def decode_targets(body: bytes) -> ErasureTargets:
+            keys = decode_body(body, RecordKeyList)
+            return self._normalize_target_list(TargetList([], keys.records, keys.verbatim_ids))
+
+        targets = await self._read_list(request, decode_targets)
         record_ids = list(filter(None, targets.record_ids))
         return create_json_response(await self._previews.preview_records(targets.user_ids, record_ids))
 
     async def get_results(self, request: Request) -> Response:
         """Count the records that a retrained erasure removed of each of its users."""
         users = await self._read_users(request)
-        tombstones = await self._issuer.read_tombstones()
-        (outcome,) = (await self._issuer.read_outcomes(tombstones, [request.path_params["id"]])).values()
-        matches = await asyncio.to_thread(select_results, users, outcome.erasure, outcome.details, tombstones)
-        return create_json_response(matches)
+
+        async def count_results() -> UserMatches:
+            tombstones = await self._issuer.read_tombstones()
+            (outcome,) = (await self._issuer.read_outcomes(tombstones, [request.path_params["id"]])).values()
+            return await asyncio.to_thread(select_results, users, outcome.erasure, outcome.details, tombstones)
+
+        return create_json_response(await self._report_limiter.run_query(count_results))
 
     async def get_report(self, request: Request) -> Response:
         """Summarize the erasures that were received from `since` up to, but not including, `until`."""
-        query, context = decode_query(request, ReportQuery), self._context
+        query = decode_query(request, ReportQuery)
         start_time = query.since.timestamp() if query.since else -math.inf
         end_time = query.until.timestamp() if query.until else math.inf
         if start_time >= end_time:
             raise InvalidInputError("since must be before until")
+        await self._context.fetch_catalog()  # Without a leader, a queued request would get 429 in place of 503.
+        report = await self._report_limiter.run_query(partial(self._create_report, query, start_time, end_time))
+        return create_json_response(report)
+
+    async def _create_report(self, query: ReportQuery, start_time: float, end_time: float) -> ErasureReport:
+        context = self._context
         # An erasure moves from the leader to the ledger, so this order cannot miss it.
         unfinished = await context.leader.call(protocol.GetErasures(None))
         unix_time = time.time()
@@ -264,7 +313,7 @@ class PrivacyRoutes:
         interval_seconds = context.settings.config.training.audit_interval_seconds
         arguments = (list(statuses.values()), query.since, query.until, cluster, interval_seconds, unix_time, others)
         repeated_counts = await self._count_repeated_ids([status.sequence for status in statuses.values()])
-        return create_json_response(await asyncio.to_thread(create_report, *arguments, repeated_counts))
+        return await asyncio.to_thread(create_report, *arguments, repeated_counts)
 
     async def _count_repeated_ids(self, sequences: list[int]) -> dict[str, int]:
         if not sequences:
@@ -281,28 +330,28 @@ class PrivacyRoutes:
         body = decode_body(await read_body(request, MAX_USER_REQUEST_BYTES), UserRequest)
         return self._normalize_user_id(body.user_id, body.verbatim_ids), bool(body.verbatim_ids)
 
-    async def _read_user_records(self, user_id: str) -> tuple[HashedUsers, list[pa.Table]]:
-        context = self._context
-        users = hash_users([user_id], context, await context.fetch_ensemble())
-        return users, await self._exports.read_records(users, [*get_record_schema(context.ensemble).names, "revision"])
+    async def _hash_user(self, user_id: str) -> HashedUsers:
+        return hash_users([user_id], self._context, await self._context.fetch_ensemble())
+
+    async def _read_list(self, request: Request, decode: Callable[[bytes], Result]) -> Result:
+        """Return `decode` of the body. A short list does not wait for the long ones."""
+        body = await read_body(request, api.MAX_JSON_BODY_BYTES)
+        run_decode = partial(asyncio.to_thread, partial(decode, body))
+        return await (run_decode() if len(body) < MIN_THREAD_BYTES else self._list_limiter.run_query(run_decode))
 
     async def _read_users(self, request: Request) -> HashedUsers:
-        return await asyncio.to_thread(
-            hash_users, await self._read_user_ids(request), self._context, await self._context.fetch_ensemble()
-        )
+        user_ids, context = await self._read_list(request, self._decode_user_ids), self._context
+        return await asyncio.to_thread(hash_users, user_ids, context, await context.fetch_ensemble())
 
-    async def _read_user_ids(self, request: Request) -> list[str]:
-        return await self._normalize_id_list(await self._read_id_list(request))
+    def _decode_user_ids(self, body: bytes) -> list[str]:
+        return self._normalize_id_list(decode_body(body, UserIdList))
 
-    async def _read_id_list(self, request: Request) -> UserIdList:
-        return await asyncio.to_thread(decode_body, await read_body(request, api.MAX_JSON_BODY_BYTES), UserIdList)
+    def _normalize_id_list(self, id_list: UserIdList) -> list[str]:
+        return self._normalize_target_list(TargetList(id_list.user_ids, [], id_list.verbatim_ids)).user_ids
 
-    async def _normalize_id_list(self, id_list: UserIdList) -> list[str]:
-        return (await self._normalize_target_list(TargetList(id_list.user_ids, [], id_list.verbatim_ids))).user_ids
-
-    async def _normalize_target_list(self, targets: TargetList) -> ErasureTargets:
+    def _normalize_target_list(self, targets: TargetList) -> ErasureTargets:
         body = api.ErasureBody(tuple(targets.user_ids), tuple(targets.records), targets.verbatim_ids)
-        return await asyncio.to_thread(normalize_targets, body, self._context.ensemble, 0)
+        return normalize_targets(body, self._context.ensemble, 0)
 
     def _normalize_user_id(self, user_id: str | int, verbatim_ids: bool | None) -> str:
         return normalize_user_ids([user_id], self._context.ensemble, "user_id", bool(verbatim_ids))[0]

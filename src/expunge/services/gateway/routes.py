@@ -40,7 +40,7 @@ from expunge.services.gateway.erasure_requests import ErasureTargets, normalize_
 from expunge.services.gateway.erasures import ErasureService
 from expunge.services.gateway.http import (
     Endpoint,
-    create_arrow_response,
+    cancel_on_disconnect,
     create_json_response,
     decode_body,
     decode_query,
@@ -51,11 +51,13 @@ from expunge.services.gateway.http import (
 from expunge.services.gateway.ingest import MIN_THREAD_BYTES, Ingestor
 from expunge.services.gateway.ingest_budget import IngestBudget, Reservation
 from expunge.services.gateway.privacy_routes import PrivacyRoutes
+from expunge.services.gateway.query_limiter import QueryLimiter
 from expunge.services.gateway.quorum_routes import QuorumRoutes
 from expunge.services.gateway.secrets_routes import SecretsRoutes
 from expunge.services.gateway.shards import ShardService
 from expunge.services.gateway.state_feed import StateFeed
 from expunge.services.gateway.status import StatusQuery, create_status_response
+from expunge.services.gateway.store_probe import PROBE_STORES_TIMEOUT_SECONDS
 from expunge.services.gateway.versions import find_version_ensemble, read_voters
 from expunge.services.gateway.worker_routes import WorkerRoutes
 from expunge.services.openapi import Contract
@@ -65,6 +67,8 @@ logger = logging.getLogger(__name__)
 
 SPECIFICATION_TIMEOUT_SECONDS = 1
 MAX_ARCHIVE_CHECK_BYTES = 128 * 1024
+# `expunge export` sends this many at once. Each takes twice its size while it is built.
+MAX_CONCURRENT_EXPORTS = 3
 # With `respond-async`, the search for damaged ids ends this long after the request: deploy/nginx.conf waits 15 s.
 ASYNC_REPLY_SECONDS = 14
 # deploy/nginx.conf sends this header, because it repeats a 503 on other gateways.
@@ -123,7 +127,10 @@ _INGEST_CONTRACT = Contract(
     api.IngestResult,
     [RecordsBody, api.ARROW_CONTENT_TYPE],
     ItemQuery,
-    headers={PROBE_LEADER_HEADER: f"For a proxy: gives 503 if no leader answers in {PROBE_LEADER_TIMEOUT_SECONDS} s."},
+    headers={
+        PROBE_LEADER_HEADER: f"For a proxy: gives 503 if no leader answers in {PROBE_LEADER_TIMEOUT_SECONDS} s,"
+        f" or too few stores in {PROBE_STORES_TIMEOUT_SECONDS} s."
+    },
 )
 
 
@@ -141,6 +148,7 @@ class CoreRoutes:
         self._ingest_budget = IngestBudget(context.settings.memory_bytes)
         self.erasures = ErasureService(context)
         self.shards = ShardService(context)
+        self.export_limiter = QueryLimiter("exports of shards", MAX_CONCURRENT_EXPORTS, context.settings.memory_bytes)
 
     def list_endpoints(self) -> list[Endpoint]:
         return [
@@ -180,7 +188,7 @@ class CoreRoutes:
                 "GET",
                 "/v1/shards/{index:int}/records",
                 "admin",
-                self.export_shard,
+                cancel_on_disconnect(self.export_shard),
                 Contract(api.ARROW_CONTENT_TYPE, query=EnsembleQuery),
             ),
             Endpoint(
@@ -299,12 +307,14 @@ class CoreRoutes:
     async def ingest_records(self, request: Request) -> Response:
         """Store records durably, from JSON or from an Arrow IPC stream."""
         is_arrow = request.headers.get("content-type", "").lower().startswith(api.ARROW_CONTENT_TYPE)
-        async with contextlib.aclosing(Reservation(self._ingest_budget)) as reservation:
+        ensemble_count = len(self._context.catalog.ensembles)
+        async with contextlib.aclosing(Reservation(self._ingest_budget, ensemble_count)) as reservation:
             max_bytes = api.MAX_ARROW_BODY_BYTES if is_arrow else api.MAX_JSON_BODY_BYTES
             body = await read_body(request, max_bytes, reservation.start_upload)
             await reservation.finish_upload(len(body))
             if PROBE_LEADER_HEADER in request.headers:
                 await self._context.leader.call(protocol.ProbeLeader(), PROBE_LEADER_TIMEOUT_SECONDS)
+                await self._context.probe_stores()
             ingestor, reserve_bytes = self.ingestor, reservation.reserve_bytes
             if _answers_per_item(request):
                 result = await ingestor.ingest_items(body, is_arrow, reserve_bytes)
@@ -358,7 +368,8 @@ class CoreRoutes:
     async def export_shard(self, request: Request) -> Response:
         """Return the remaining records of a shard as an Arrow IPC stream."""
         ensemble, shard_index = await fetch_requested_shard(self._context, request)
-        return create_arrow_response(await self.shards.export_records(ensemble, shard_index))
+        export_records = partial(self.shards.export_records, ensemble, shard_index)
+        return await self.export_limiter.build_response(export_records, api.ARROW_CONTENT_TYPE)
 
     async def audit_shard(self, request: Request) -> Response:
         """Retrain a shard from nothing, and compare the result with the served weights."""

@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
+from concurrent.futures import ThreadPoolExecutor
+from typing import TypeVar
 
 import pyarrow as pa
 
@@ -17,6 +19,8 @@ from expunge.services.gateway.context import GatewayContext
 from expunge.services.object_access import BlockingObjectAccess
 from expunge.training.shard_records import read_shard_records
 
+Result = TypeVar("Result")
+
 MAX_CONCURRENT_PINS = 8
 AUDIT_TIMEOUT_SECONDS = 1800
 
@@ -25,31 +29,42 @@ class ShardService:
     def __init__(self, context: GatewayContext) -> None:
         self._context = context
         self._pin_semaphore = asyncio.Semaphore(MAX_CONCURRENT_PINS)
+        # A reader blocks on the object store, which verifies digests in the default executor.
+        self._executor = ThreadPoolExecutor(MAX_CONCURRENT_PINS, "shard-reader")
 
     @contextlib.asynccontextmanager
     async def pin_shard(self, shard_index: int, *, needs_all_records: bool = False) -> AsyncIterator[Pin]:
         async with self._pin_semaphore:
-            pin = await self._context.leader.call(PinShard(shard_index, needs_all_records))
-            self._context.objects.set_nodes(pin.nodes)
+            # A pin delays purges, so a cancelled caller still waits for its id, and releases it.
+            pin_call = asyncio.create_task(self._context.leader.call(PinShard(shard_index, needs_all_records)))
             try:
+                pin = await asyncio.shield(pin_call)
+                self._context.objects.set_nodes(pin.nodes)
                 yield pin
             finally:
                 with contextlib.suppress(ExpungeError):  # The pin expires by itself.
-                    await self._context.leader.call(ReleasePin(pin.id), timeout_seconds=1)
+                    await self._context.leader.call(ReleasePin((await pin_call).id), timeout_seconds=1)
+
+    async def run_reader(self, read: Callable[[BlockingObjectAccess], Result]) -> Result:
+        """Call `read` in a thread that may block. A cancellation ends it at its next operation on the object store."""
+        loop = asyncio.get_running_loop()
+        objects = BlockingObjectAccess(self._context.objects, loop)
+        try:
+            return await loop.run_in_executor(self._executor, read, objects)
+        finally:
+            objects.cancel_operations()
 
     async def read_records(self, layout: EnsembleConfig, snapshot: ShardSnapshot) -> pa.Table:
         """Return the remaining records of a pinned shard."""
-        context = self._context
-        tombstones = await context.tombstones.load_index(snapshot.ledger_head)
-        objects = BlockingObjectAccess(context.objects, asyncio.get_running_loop())
-        tables = await asyncio.to_thread(list, read_shard_records(snapshot, objects, tombstones, layout))
+        tombstones = await self._context.tombstones.load_index(snapshot.ledger_head)
+        tables = await self.run_reader(lambda objects: list(read_shard_records(snapshot, objects, tombstones, layout)))
         return concatenate_records([get_record_schema(layout).empty_table(), *tables])
 
     async def export_records(self, ensemble: EnsembleDefinition, shard_index: int) -> memoryview:
         """Return the shard's remaining records as an Arrow IPC stream."""
         async with self.pin_shard(shard_index, needs_all_records=True) as pin:
             table = await self.read_records(ensemble.specification.ensemble, pin.snapshot)
-            return await asyncio.to_thread(encode_arrow_records, table)
+            return await self.run_reader(lambda _: encode_arrow_records(table))
 
     async def audit_shard(self, shard_index: int) -> AuditResult:
         leader, outcome = self._context.leader, None

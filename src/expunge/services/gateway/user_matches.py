@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Callable, Iterator, Sequence
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -160,9 +161,10 @@ class UserReader:
     ) -> None:
         """Call `read_shard` in a thread for each of the local `shard_indexes`."""
         context, batch_indexes, pending_indexes = self._context, BatchIndexCache(), list(shard_indexes)
-        objects = BlockingObjectAccess(context.objects, asyncio.get_running_loop())
 
-        def open_shard(shard_index: int, snapshot: ShardSnapshot, tombstones: TombstoneIndex) -> None:
+        def open_shard(
+            shard_index: int, snapshot: ShardSnapshot, tombstones: TombstoneIndex, objects: BlockingObjectAccess
+        ) -> None:
             manifest, layout = read_manifest(snapshot, objects), ensemble.specification.ensemble
             reader = ShardReader(snapshot, manifest, objects, tombstones, layout, batch_indexes)
             read_shard(reader, shard_index)
@@ -176,7 +178,7 @@ class UserReader:
                     self._shards.pin_shard(global_index, needs_all_records=needs_all_records) as pin,
                 ):
                     tombstones = await context.tombstones.load_index(pin.snapshot.ledger_head)
-                    await asyncio.to_thread(open_shard, shard_index, pin.snapshot, tombstones)
+                    await self._shards.run_reader(partial(open_shard, shard_index, pin.snapshot, tombstones))
 
         workers = [asyncio.create_task(read_pending_shards()) for _ in range(MAX_CONCURRENT_SHARDS)]
         try:
@@ -186,6 +188,5 @@ class UserReader:
                 raise
             raise UnavailableError(f"ensemble {ensemble.name} was deleted during the request; repeat it") from None
         finally:
-            objects.cancel_operations()
             for worker in workers:
                 worker.cancel()
