@@ -257,8 +257,6 @@ before the split into subpackages.
 - [One input can restart a plug-in on every predictor](bugs/serving-fatal-input-restarts-plug-in.md)
 - [An authority expires without a warning, and a new certificate warns at once](bugs/tls-misjudges-expiry.md)
 - [A node accepts TLS files that it or its clients cannot use](bugs/tls-accepts-unusable-files.md)
-- [After a few short jobs, the status underestimates a slow wave](bugs/status-underestimates-slow-wave.md)
-- [A first import serves a model of few records without a notice](bugs/status-omits-partial-first-training.md)
 - [One worker's bad link holds back erasures, and drops healthy shards](bugs/serving-workers-outvote-nodes.md)
 - [In an outage of the bucket, one erasure stops all predictions](bugs/serving-fence-needs-bucket.md)
 - [A short page and error documents hide a directory of a bucket](bugs/s3-short-page-hides-directory.md)
@@ -901,3 +899,5 @@ No program can decide these cases. Each entry has the argument.
 - [Exports, large ingests and gRPC calls take gigabytes without a refusal](bugs/memory-has-no-bound.md)
 - [gRPC clients never repeat a refusal, and some statuses mislead clients](bugs/grpc-refusals-are-not-retried.md)
 - [Behind nginx, an ingest without two stores reports a timeout of the gateways](bugs/nginx-ingest-hides-store-loss.md)
+- [After a few short jobs, the status underestimates a slow wave](bugs/status-underestimates-slow-wave.md)
+- [A first import serves a model of few records without a notice](bugs/status-omits-partial-first-training.md)

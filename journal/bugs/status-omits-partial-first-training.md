@@ -1,6 +1,6 @@
 # A first import serves a model of few records without a notice
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -16,12 +16,17 @@ On the status page, "No leader" omits that predictions fail, a build of another 
 
 `first_training` ends with the first voter. A build's progress counts no running job. The page's other two texts omit those cases.
 
-## Proposed fix
+## Fix
 
-Keep the notice while most shards await their first training. Count running jobs, and correct the texts.
+The notice lasts until three quarters of the shards with records have been trained. A build counts a running job by its trainer's estimate.
+The two texts name their cases. A shard that was never trained is no longer called dropped, and a sign-in at a frozen gateway shows "Connecting".
 
-No fix was attempted, for lack of time. The status page's faults have no test.
+Tried and reverted: a wider first column in the receipt's page, whose "Acknowledged" overlaps its time at 390 px. A page verifies only if it equals the rendering of its data,
+so every issued receipt stopped verifying. That needs a new format version, which a phone's layout does not justify.
+
+"Of 4,999 ids" for 5,000 single requests stays: the first requests are individual erasures, and so not part of the wave.
 
 ## Tests
 
-- `tests/control/status/test_false_health.py::test_status_has_a_notice_while_few_shards_of_a_first_import_vote`
+- `tests/control/status/test_progress_reports.py`. The test of the notice was an expected failure.
+- `tests/system/test_status_page.py` checks both texts in Chromium.

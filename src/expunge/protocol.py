@@ -144,6 +144,8 @@ class CommitCheckpoints(Request[None], frozen=True):
 
     attempt_id: int
     manifest: ObjectReference
+    # The trainer's estimate of the job's remaining duration, for the status. 0 is unknown.
+    remaining_seconds: float = 0
 
 
 class FinishShardJob(Request[None], frozen=True):

@@ -104,6 +104,7 @@ def test_page_follows_a_wave_a_timed_out_node_and_a_lost_leader(start_cluster, p
         expect(page.locator("#warnings")).to_contain_text(service)
     cluster.signal_processes(signal.SIGSTOP, role="controller")
     expect(page.locator("#state")).to_have_text("No leader")
+    expect(page.locator("#warnings")).to_contain_text("Predictions fail too, unless")
     expect(page.locator("#warnings")).to_contain_text("The values below are from")
     cluster.signal_processes(signal.SIGSTOP, "node-0", "gateway")
     expect(page.locator("#state")).to_have_text("No gateway")
@@ -197,3 +198,16 @@ def test_page_shows_the_batches_of_a_first_import(start_cluster, page):
     expect(page.locator("#warnings")).to_contain_text("No shard has been trained yet")
     cluster.signal_processes(signal.SIGCONT)
     expect(page.locator("#summary")).to_contain_text(f"{len(records):,} records · leader")
+
+
+def test_page_attributes_the_batches_of_a_build_to_it(cluster, page):
+    def add_batches(route):
+        route.fulfill(json=route.fetch().json() | {"unfolded_batches": 16})
+
+    with cluster.create_client() as client:
+        client.create_ensemble("candidate", {"ensemble": {"seed": 1}})
+    # The copies of so few records are trained within one poll of the page.
+    page.route("**/v1/status?*", add_batches)
+    expect(page.locator("#summary")).to_contain_text("16 batch(es) that await training in another ensemble")
+    expect(page.locator("#state")).to_have_text("Settled")
+    page.unroute_all(behavior="ignoreErrors")

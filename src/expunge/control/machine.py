@@ -242,6 +242,7 @@ class ControlMachine:
                 self.adopter.delay_early_commit(request.attempt_id)
                 shard, attempt = self.trainers.get_attempt(request.attempt_id)
                 self.transitions.commit_checkpoints(shard, attempt, request.manifest, self.now)
+                attempt.expected_end_time = self.now + request.remaining_seconds if request.remaining_seconds else None
             case protocol.FinishShardJob():
                 self.transitions.finish_job(request, self.now, self.unix_time)
             case protocol.FinishAudit():

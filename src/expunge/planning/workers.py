@@ -43,8 +43,8 @@ class SimulatedWorkers:
     def _read_metric(self, machine: ControlMachine, now: float) -> None:
         workers, deadline_seconds = self._layout.workers, machine.config.erasure.deadline_seconds
         self._read_time = now + max(READ_DEADLINE_SHARE * deadline_seconds, READ_ELAPSED_SHARE * now)
-        ratio = machine.erasures.wave.get_job_duration_ratio(machine.shards.catalog.promoted_id)
-        work = estimate_recovery_work(machine.shards, ratio, machine.now)
+        samples = machine.erasures.wave.list_job_samples(machine.shards.catalog.promoted_id)
+        work = estimate_recovery_work(machine.shards, samples, machine.now)
         self.max_desired_count = max(self.max_desired_count, compute_desired_slot_count(work, deadline_seconds))
         slot_count = min(self.max_desired_count - self._layout.slot_count, workers.max_slot_count)
         new_count = slot_count - len(self._trainer_ids) - len(self._start_times)

@@ -59,6 +59,8 @@ class JobContext:
     cancellation: threading.Event = field(default_factory=threading.Event)
     min_slice_seconds: float = 0
     progress_interval_seconds: float = 2
+    # Receives the job's estimated remaining duration after each slice.
+    record_remaining_seconds: Callable[[float], None] = lambda seconds: None
 
     def check_cancellation(self, wait_seconds: float = 0) -> None:
         """Raise CancelledError if the job is cancelled now or within `wait_seconds`. Earlier jobs may run first."""
@@ -71,6 +73,7 @@ class JobContext:
 
     def report_progress(self, remaining_seconds: float) -> None:
         """Announce the end of the job if the next one needs `remaining_seconds` to become ready to train."""
+        self.record_remaining_seconds(remaining_seconds)
         if remaining_seconds <= _ANNOUNCEMENT_SECONDS:
             self.announce_end()
 

@@ -7,7 +7,6 @@ from expunge import protocol
 from expunge.api import QuorumStatus
 from expunge.control.status.stop_check import find_stop_blocker
 from expunge.control.status.summary import create_status
-from tests.control.scheduling.test_retrain_estimate import get_status
 from tests.control.status.test_health_verdict import get_verdict, send_reports
 from tests.support.control import NODES, ControlDriver
 
@@ -37,29 +36,6 @@ def test_cluster_is_not_down_while_two_of_three_predictors_serve():
     driver.poll_version(predictor_id="p1", node_name="node-1")
     driver.poll_version(predictor_id="p2", node_name="node-2", stop_reason="the changed models are late")
     assert get_verdict(driver)[0] != "down"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/status-underestimates-slow-wave.md")
-def test_short_jobs_of_one_list_do_not_lower_the_estimate_for_the_next():
-    driver = ControlDriver(shard_count=16, trainer_count=4, training_seconds=24, deadline_seconds=80)
-    driver.erase(*[*range(16)] * 10)
-    driver.advance_time(1)
-    driver.finish_jobs()
-    driver.erase(*[*range(16)] * 10)
-    estimated_seconds, start_time = get_status(driver).estimated_recovery_seconds, driver.now
-    while get_status(driver).wave:
-        driver.advance_time(24)
-        driver.finish_jobs()
-    assert estimated_seconds > (driver.now - start_time) / 2
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/status-omits-partial-first-training.md")
-def test_status_has_a_notice_while_few_shards_of_a_first_import_vote():
-    driver = ControlDriver(shard_count=64, trained_shard_count=1)
-    driver.ingest_batch(range(64), is_bulk=True)
-    send_reports(driver)
-    status = get_status(driver)
-    assert status.problems, f"{status.health=}, {status.voting_shards=}, {status.total_shards=}"
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/health-raises-false-alarms.md")

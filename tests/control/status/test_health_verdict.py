@@ -129,7 +129,7 @@ def test_first_import_is_not_below_the_vote_floor():
     driver = ControlDriver(trained_shard_count=1)
     driver.ingest_batch(range(8))
     send_reports(driver)
-    assert get_verdict(driver) == ("healthy", [])
+    assert get_verdict(driver) == ("healthy", ["first_training"])
     assert create_status(driver.machine, "node-0", 0).shards[7].drop_reason == "first_training"
 
 

@@ -56,6 +56,8 @@ def format_summary(status: ClusterStatus) -> str:
     if status.unpurged_erasures:
         unpurged += f" (oldest {status.oldest_unpurged_seconds:.0f} s)"
     pending = f", and {status.unfolded_batches:,} batch(es) that await training" if status.unfolded_batches else ""
+    if pending and len(status.ensembles) > 1:
+        pending += " in another ensemble" if status.is_settled else " in some ensemble"
     return format_table(
         [
             ("Health", status.health),

@@ -203,6 +203,8 @@ class Attempt:
     queue_seconds: float = 0
     # When the job last committed checkpoints.
     progress_time: float = -math.inf
+    # When its trainer then expected it to end. Only the status uses this.
+    expected_end_time: float | None = None
     # Set from the end of a train job until its model is published.
     result: FinishShardJob | None = None
     finish_time: float = math.inf

@@ -1,10 +1,11 @@
 """Estimates the share of a build's time that has passed. The build first copies the records, and then trains."""
 
+import math
 from collections.abc import Collection
 
 from expunge.catalog import EnsembleDefinition
 from expunge.control.machine import ControlMachine
-from expunge.control.state.entities import Shard
+from expunge.control.state.entities import Attempt, Shard
 
 # The slot time in which a copy job, or a train job apart from its model, reads and writes one record. Only its
 # order of magnitude matters.
@@ -25,22 +26,30 @@ def estimate_build_progress(machine: ControlMachine, ensemble: EnsembleDefinitio
     ):
         model_seconds = _compute_seconds_per_record(sources)
     copy_share, pending_count = MIN_COPY_SHARE, machine.shards.pending_copy_counts[ensemble.id]
+    job_seconds = math.inf
     if model_seconds is not None:
         copy_share = max(MIN_COPY_SHARE, RECORD_IO_SECONDS / (2 * RECORD_IO_SECONDS + model_seconds))
         record_count = max(1, sum(shard.record.record_count for shard in sources))
         job_seconds = (RECORD_IO_SECONDS + model_seconds) * record_count / len(shards)
-        trained_count += sum(
-            min(MAX_RUNNING_SHARE, (machine.now - shard.attempt.start_time) / job_seconds)
-            for shard in shards
-            if not pending_count
-            and shard.error is None
-            and shard.attempt
-            and shard.attempt.job.kind == "train"
-            and not shard.record.training_count
-        )
+    trained_count += sum(
+        _estimate_running_share(shard.attempt, job_seconds, machine.now)
+        for shard in shards
+        if not pending_count
+        and shard.error is None
+        and shard.attempt
+        and shard.attempt.job.kind == "train"
+        and not shard.record.training_count
+    )
     return copy_share * max(0, 1 - pending_count / len(sources)) + (1 - copy_share) * min(
         1, trained_count / len(shards)
     )
+
+
+def _estimate_running_share(attempt: Attempt, job_seconds: float, now: float) -> float:
+    """`job_seconds` applies until the trainer has reported its own estimate."""
+    if attempt.expected_end_time is not None:
+        job_seconds = attempt.expected_end_time - attempt.start_time
+    return min(MAX_RUNNING_SHARE, (now - attempt.start_time) / job_seconds)
 
 
 def _compute_seconds_per_record(shards: Collection[Shard]) -> float | None:

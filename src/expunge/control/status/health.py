@@ -75,6 +75,8 @@ PROBLEM_SEVERITIES: dict[str, Severity] = {
 }
 # A process that has not polled the leader for this long counts as down.
 CONTACT_TIMEOUT_SECONDS = 3
+# The notice `first_training` lasts until this share of the shards with records has been trained.
+FIRST_TRAINING_SHARE = 0.75
 MIN_PURGE_STALL_SECONDS = 1800
 MAX_LISTED_RANGES = 10
 
@@ -112,7 +114,8 @@ def create_status_error(error: ExpungeError) -> StatusErrorBody:
     if error.code in PROBLEM_SEVERITIES:
         problem = create_problem(error.code, str(error))
     else:
-        problem = create_problem("no_leader", f"Erasures and ingest fail, because {error}.")
+        consequence = "Predictions fail too, unless most members of the quorum still run and can be reached."
+        problem = create_problem("no_leader", f"Erasures and ingest fail, because {error}. {consequence}")
     return StatusErrorBody(str(error), error.code, compute_health([problem]), [problem])
 
 
@@ -209,6 +212,12 @@ def _list_shard_problems(status: ClusterStatus) -> Iterator[Problem]:
             "below_vote_floor",
             f"Only {status.voting_shards:,} of {trained_count:,} shards vote;"
             f" min_voting_share is {status.min_voting_share:g}.",
+        )
+    if status.voting_shards and trained_count < FIRST_TRAINING_SHARE * len(nonempty_shards):
+        yield create_problem(
+            "first_training",
+            f"Only {trained_count:,} of {len(nonempty_shards):,} shards have been trained yet, so predictions come from"
+            " a part of the records.",
         )
     if indexes := [shard.index for shard in status.shards if shard.has_failed_audit]:
         yield create_problem("audit_failed", f"The last audit failed for shard(s) {format_index_ranges(indexes)}.")

@@ -271,8 +271,8 @@ def _list_leader_problems(machine: ControlMachine) -> Iterator[Problem]:
 
 
 def _estimate_ensemble_work(machine: ControlMachine, ensemble_id: int, rows: ShardRows) -> RecoveryWork:
-    ratio = machine.erasures.wave.get_job_duration_ratio(ensemble_id)
-    return estimate_recovery_work(rows.select_shards("needs_job"), ratio, machine.now)
+    samples = machine.erasures.wave.list_job_samples(ensemble_id)
+    return estimate_recovery_work(rows.select_shards("needs_job"), samples, machine.now)
 
 
 def _estimate_wave_seconds(

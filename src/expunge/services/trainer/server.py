@@ -268,8 +268,10 @@ class Trainer:
                 self._compute_checkpoint_timeout(job),
             )
 
+        remaining_seconds = deque([0.0], maxlen=1)
+
         def commit_checkpoints(manifest: ObjectReference) -> None:
-            request = CommitCheckpoints(job.attempt_id, manifest)
+            request = CommitCheckpoints(job.attempt_id, manifest, remaining_seconds[0])
             objects.start_operation(self._leader.call(request, _COMMIT_TIMEOUT_SECONDS)).result()
 
         @functools.cache
@@ -292,6 +294,7 @@ class Trainer:
             tombstones=tombstones,
             audit_tombstones=audit_tombstones,
             commit_checkpoints=commit_checkpoints,
+            record_remaining_seconds=remaining_seconds.append,
             announce_end=announce_end if job.should_announce_end and not job.is_pipelined else lambda: None,
             # Pipelined jobs exclude each other by the compute lock, and a second shared lock could deadlock with it.
             training_lock=threading.Lock() if job.is_pipelined else self._training_locks[ensemble.id],

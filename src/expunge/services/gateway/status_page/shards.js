@@ -6,8 +6,8 @@ const CATEGORY_LABELS = {
   voting: "Voting, idle",
   pending: "Voting, erasure queued",
   replacing: "Voting, retraining",
-  retraining: "Dropped, retraining",
-  dropped: "Dropped, waiting",
+  retraining: "Not voting, training",
+  dropped: "Not voting, waiting",
   failed: "Job or audit failed",
   empty: "Empty",
 };
@@ -45,7 +45,7 @@ function describeJob(shard) {
 function describeShard(shard) {
   const audit = shard.last_audit_at && `${shard.has_failed_audit ? "FAILED" : "passed"} at ${shard.last_audit_at}`;
   const sentences = [
-    `Shard ${shard.index}: ${shard.state}.`,
+    `Shard ${shard.index}: ${shard.drop_reason === "first_training" ? "new" : shard.state}.`,
     describeVote(shard),
     describeJob(shard),
     shard.error && `Its last job failed: ${shard.error}`,

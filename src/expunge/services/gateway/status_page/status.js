@@ -89,7 +89,10 @@ function describeQueue(status) {
 // The leader learns a batch's record count from the jobs that read it, since a record may replace an earlier one.
 function describeRecords(status) {
   const records = `${formatCount(status.record_count)} records`;
-  return status.unfolded_batches ? `${records}, and ${formatCount(status.unfolded_batches)} batch(es) that await training` : records;
+  if (!status.unfolded_batches) return records;
+  // A build's copies are batches too.
+  const scope = status.ensembles?.length > 1 ? ` in ${status.is_settled ? "another" : "some"} ensemble` : "";
+  return `${records}, and ${formatCount(status.unfolded_batches)} batch(es) that await training${scope}`;
 }
 
 function showErasures(status) {
@@ -221,6 +224,7 @@ async function refreshPage() {
 function startSession() {
   getElement("sign-in").hidden = true;
   getElement("sign-out").hidden = false;
+  showState("Connecting", "empty", [], []);
   return refreshPage();
 }
 
