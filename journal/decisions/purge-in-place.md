@@ -29,7 +29,7 @@ the new object bit for bit, so it takes the overlay's name. That deleted the hol
 - They no longer open with Parquet tools, which [was a goal](segment-format.md). An overlay had already ended that on the nodes' disks. In return, a search of the raw bytes finds every id.
 - A train job copies the texts out of the rows, for about 6 ms a shard. Encoding a shard takes 70 ms less.
 - A gap shows the size of its row, as an overlay's runs did. The minimum of a packed field is rounded, because it would otherwise be the exact date of one record.
-- The disk must leave each sector old or new in a power loss. The three copies are cleared at the same time, so a disk that damages sectors could lose all three.
+- The disk must leave each sector old or new in a power loss. The three copies are cleared at the same time, so a disk that damages sectors could lose all three. [A log of the pages](../bugs/purge-overwrites-all-copies-at-once.md) has since ended that, and halved the gap.
 
 A restore from the disks reads segments without a digest, and first took rows that a disk had zeroed or truncated for cleared ones. A segment therefore has its number of rows in unary, which clearing can lower.
 

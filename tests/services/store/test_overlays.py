@@ -365,3 +365,53 @@ async def test_stores_purge_a_real_segment_and_repair_a_lost_base(cluster: Store
     await cluster.stop_nodes(2)
     await cluster.start_nodes(2)
     await wait_until_async(lambda: path.read_bytes() == data)
+
+
+async def destroy_written_pages(disk: Disk, rows: list[int]) -> None:
+    """A power loss leaves garbage in each page that the sweep overwrites."""
+
+    def lose_power(descriptor):
+        raise CrashError
+
+    pwrite = os.pwrite
+    await disk.write_version(1, 0, *rows)
+    with pytest.MonkeyPatch.context() as patches, pytest.raises(CrashError):
+        patches.setattr(os, "pwrite", lambda descriptor, data, offset: pwrite(descriptor, b"\xff" * len(data), offset))
+        patches.setattr(durability, "sync_data", lose_power)
+        await disk.delete_versions(0)
+    with pytest.raises(CorruptCopyError):
+        disk.is_readable(1)
+
+
+async def test_power_loss_that_destroys_the_written_pages_loses_no_record(disk: Disk) -> None:
+    await destroy_written_pages(disk, rows := [0, 1000, 1100, 5999])
+    assert not any(map(disk.holds_row, rows))
+    assert disk.restart() == {disk.get_reference(1).key: len(disk.versions[1])}
+    assert [path.read_bytes() for path in list_files(disk.path)] == [disk.versions[1]]
+
+
+async def test_damaged_page_log_is_not_replayed(disk: Disk, monkeypatch) -> None:
+    def crash(*arguments):
+        raise CrashError
+
+    await disk.write_version(1, 0, 1000)
+    with monkeypatch.context() as patches, pytest.raises(CrashError):
+        patches.setattr(os, "pwrite", crash)
+        await disk.delete_versions(0)
+    (path,) = disk.path.glob("*/*~pages")
+    path.write_bytes(path.read_bytes()[:-100] + bytes(100))
+    disk.restart()
+    assert [path.read_bytes() for path in list_files(disk.path)] == [disk.versions[1]]
+
+
+async def test_base_is_cleared_on_a_full_disk(disk: Disk, monkeypatch) -> None:
+    def refuse_write(descriptor, data):
+        sizes.append(len(data))
+        raise OSError(errno.ENOSPC, "no space")
+
+    await disk.write_version(1, 0, 1000)
+    with monkeypatch.context() as patches:
+        sizes = []
+        patches.setattr(os, "write", refuse_write)
+        await disk.delete_versions(0)
+    assert sizes and [path.read_bytes() for path in list_files(disk.path)] == [disk.versions[1]]

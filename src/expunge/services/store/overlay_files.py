@@ -3,7 +3,7 @@
 P8: a base holds only bytes of its own object or of the predecessor that its name states. The deletion of that
 predecessor ends only when the base is durably cleared and has its object's digest, or is gone. The names alone tell
 what a crash left undone, and the overlay is the redo log. An interrupted write leaves each sector old or new, and both
-have the same remaining records.
+have the same remaining records. `page_log.py` covers a disk that damages the sector instead.
 See `storage/objects/overlays.py` for the files, and journal/decisions/purge-in-place.md.
 
 The caller excludes the other calls for a directory, and the deletion of its files.
@@ -11,6 +11,7 @@ The caller excludes the other calls for a directory, and the deletion of its fil
 
 import contextlib
 import errno
+import logging
 import os
 from collections.abc import Iterable, Iterator, Mapping
 from typing import NamedTuple
@@ -18,6 +19,7 @@ from typing import NamedTuple
 from expunge.data.objects.cleared_ranges import ObjectPatch, clear_ranges, decode_ranges
 from expunge.errors import NotFoundError
 from expunge.formats import ObjectReference
+from expunge.services.store.page_log import PAGE_LOG_NAME, replay_page_log, write_page_log
 from expunge.storage.disk.durability import (
     OPERATION_COST_BYTES,
     SYNC_COST_BYTES,
@@ -41,9 +43,12 @@ from expunge.storage.objects.overlays import (
     read_overlays,
 )
 
+logger = logging.getLogger(__name__)
+
 _PAGE_BYTES = 4096
 # Changed pages that are at most this far apart are written in one operation, with the pages between them.
-MAX_GAP_BYTES = 32 * 1024
+# The page log doubles the bytes of a gap, which then costs about as much as an operation.
+MAX_GAP_BYTES = 16 * 1024
 
 
 def apply_patch(objects_directory: str, reference: ObjectReference, patch: ObjectPatch) -> memoryview:
@@ -126,6 +131,8 @@ def clear_bases(directory: str, files: FileGroups, pacing: Pacing) -> None:
     """
     with os.scandir(directory) as entries:
         names = {entry.name: entry.inode() for entry in entries}
+    if PAGE_LOG_NAME in names:  # It is then deleted below, like a base without an overlay.
+        replay_page_log(directory, pacing)
     # The overlays of one write share a file. It is read once for each inode.
     has_changed, bases, overlay_files = False, list[_Base](), dict[int, dict[str, Overlay]]()
     errors: dict[str, OSError] = {}
@@ -148,8 +155,9 @@ def clear_bases(directory: str, files: FileGroups, pacing: Pacing) -> None:
                 replace_files({path: data}, should_sync=True, pacing=pacing)
             with pacing.pace_step(get_deletion_cost(status.st_size)):
                 os.unlink(base_path)
-    if has_changed and bases:
-        sync_path(directory)  # No other link to a cleared base may return after a power loss.
+    if bases:
+        _log_pages(directory, bases, pacing)
+        sync_path(directory)  # A power loss must not remove the log, or bring back another link to a cleared base.
     for step in _split_steps(bases, pacing.step_bytes):
         with pacing.pace_step(sum(base.cost_bytes for base in step)):
             for base in step:
@@ -159,6 +167,9 @@ def clear_bases(directory: str, files: FileGroups, pacing: Pacing) -> None:
         if os.path.basename(base.path) not in errors:
             with _record_error(errors, base.path):
                 os.replace(base.path, base.object_path)
+    if bases:
+        with contextlib.suppress(FileNotFoundError):
+            os.unlink(f"{directory}/{PAGE_LOG_NAME}")
     if has_changed:
         with pacing.pace_step(SYNC_COST_BYTES):
             sync_path(directory)
@@ -203,10 +214,28 @@ def _split_steps(bases: Iterable[_Base], step_bytes: int) -> Iterator[list[_Base
         yield step
 
 
+def _read_cleared_base(descriptor: int, base: _Base) -> memoryview:
+    data = read_bytes(descriptor, 0, os.fstat(descriptor).st_size)
+    clear_ranges(data, base.overlay.ranges)
+    return data
+
+
+def _log_pages(directory: str, bases: Iterable[_Base], pacing: Pacing) -> None:
+    pages = {}
+    for base in bases:
+        # `_clear_base` reports an unreadable base.
+        with contextlib.suppress(OSError), open_descriptor(base.path) as descriptor:
+            data = _read_cleared_base(descriptor, base)
+            pages[os.path.basename(base.path)] = [(start, bytes(data[start:end])) for start, end in base.extents]
+    try:
+        write_page_log(directory, pages, pacing)
+    except OSError as error:  # P8: a full disk must not stop the purge.
+        logger.warning("clearing the bases of %s without a page log: %s", directory, error)
+
+
 def _clear_base(base: _Base, files: FileGroups) -> None:
     with open_descriptor(base.path, os.O_RDWR) as descriptor:
-        data = read_bytes(descriptor, 0, os.fstat(descriptor).st_size)
-        clear_ranges(data, base.overlay.ranges)
+        data = _read_cleared_base(descriptor, base)
         files.overwrite_extents(descriptor, data, base.extents)
     _verify_object(data, base.overlay)
 
