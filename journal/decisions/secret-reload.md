@@ -56,6 +56,6 @@ Two digests first covered whole structs, the relay salt and the fingerprint. A r
 
 ## Limits
 
-- The authority of workers' predictors derives from `tombstone_key`, has no file, and cannot be rotated.
+- The authority of workers' predictors derives from `tombstone_key`, and has no file. It could not be rotated until [each token got its own](../bugs/workers-authority-survives-rotation.md).
 - Static bucket keys in the TOML file are read once, like all of that file. `credentials_file` is the source that is reloaded.
 - A client's token file that is cut short, but not empty, cannot be told from another token.

@@ -2,18 +2,25 @@
 
 import http.server
 import json
+import socket
 import ssl
 import threading
+from contextlib import suppress
+from urllib.parse import urlsplit
 
 import pytest
+from cryptography import x509
 
 from expunge import Client
 from expunge.cluster.credentials import read_secrets, replace_secrets
 from expunge.cluster.rotation import rotate_secret
 from expunge.cluster.temporary import TemporaryCluster
+from expunge.data.tombstones.keys import derive_key
 from expunge.errors import ForbiddenError
 from expunge.format_versions import PROTOCOL_VERSION
 from expunge.services.worker.protocol import ENROLLMENT_PATH
+from expunge.transport.certificates import CertificateAuthority
+from tests.support.commands import get_json_output
 from tests.support.machines import MachineCluster
 from tests.support.system import create_config, create_records, send_request
 from tests.support.waiting import WAIT_SECONDS, wait_until
@@ -135,6 +142,72 @@ def test_worker_gets_no_private_key_from_a_pem_bundle(tmp_path):
         assert "PRIVATE KEY" not in reply.body
         cluster.tls_context = ssl.create_default_context(cadata=json.loads(reply.body)["ca_certificate"])
         assert cluster.send_request(f"{url}/health/live").status == 200
+
+
+def is_issued_by(certificate, authorities):
+    issuer_id = x509.load_pem_x509_certificate(certificate.encode()).extensions.get_extension_for_class(
+        x509.AuthorityKeyIdentifier
+    )
+    return any(
+        x509.SubjectKeyIdentifier.from_public_key(item.public_key()).digest == issuer_id.value.key_identifier
+        for item in x509.load_pem_x509_certificates(authorities.encode())
+    )
+
+
+def test_retiring_a_token_revokes_its_certificates_and_the_worker_renews_its_own(tmp_path):
+    def fetch_authorities():
+        reply = cluster.send_request(f"{gateway_url}/v1/predictors", secrets.predict_token)
+        return json.loads(reply.body).get("worker_ca_certificate")
+
+    def fetch_verified_certificate():
+        if authorities := fetch_authorities():
+            context = ssl.create_default_context(cadata=authorities)
+            with (
+                suppress(OSError),
+                socket.create_connection((url.hostname, url.port), WAIT_SECONDS) as connection,
+                context.wrap_socket(connection, server_hostname=url.hostname) as tls_connection,
+            ):
+                return ssl.DER_cert_to_PEM_cert(tls_connection.getpeercert(binary_form=True))
+        return None
+
+    def enroll_worker(token):
+        body = {"protocol_version": PROTOCOL_VERSION, "predictor_host": url.hostname}
+        return cluster.send_request(gateway_url + ENROLLMENT_PATH, token, body)
+
+    def run_rotation_step(step):
+        replace_secrets(secrets_path, rotate_secret(read_secrets(secrets_path), "worker_token", step))
+        get_json_output(
+            "wait-secrets", "--file", secrets_path, environment=variables | {"EXPUNGE_TOKEN": secrets.token}
+        )
+
+    with MachineCluster(tmp_path, node_names=["a"]) as cluster:
+        cluster.start_nodes()
+        secrets, secrets_path, gateway_url = cluster.secrets, tmp_path / "a/etc/secrets.json", cluster.get_url("a")
+        (token_path := tmp_path / "token").write_text(secrets.worker_token)
+        variables = {"EXPUNGE_GATEWAY_URLS": gateway_url, "EXPUNGE_CA_FILE": str(cluster.ca_file)}
+        worker_variables = variables | {"EXPUNGE_TOKEN_FILE": str(token_path)}
+        with run_worker(tmp_path / "worker", worker_variables, "--predictors=1") as worker:
+            url = urlsplit(worker.read_announcement()["predictor_url"])
+            wait_until(fetch_verified_certificate)
+            leaked_certificate = json.loads(enroll_worker(secrets.worker_token).body)["predictor_certificate"]
+            old_authorities = wait_until(fetch_authorities)
+            assert is_issued_by(leaked_certificate, old_authorities)
+
+            run_rotation_step("add")
+            (tmp_path / "new-token").write_text(read_secrets(secrets_path).next_values["worker_token"])
+            (tmp_path / "new-token").replace(token_path)
+            run_rotation_step("switch")
+            wait_until(lambda: (item := fetch_verified_certificate()) and not is_issued_by(item, old_authorities))
+            run_rotation_step("retire")
+            wait_until(lambda: enroll_worker(secrets.worker_token).status == 401)
+
+            authorities = wait_until(fetch_authorities)
+            key = derive_key(bytes.fromhex(secrets.tombstone_key), "worker certificates", 32)
+            forged = CertificateAuthority(key.hex()).issue_credentials("worker", [url.hostname])
+            assert not is_issued_by(leaked_certificate, authorities)
+            assert not is_issued_by(forged.certificate.decode(), authorities)
+            wait_until(fetch_verified_certificate)
+            assert worker.poll() is None
 
 
 @pytest.mark.parametrize("allows_plaintext", [False, True])

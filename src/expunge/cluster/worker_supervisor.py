@@ -33,7 +33,7 @@ from expunge.services.core_dumps import disable_core_dumps
 from expunge.services.ensemble_models import check_model_version
 from expunge.services.identity import create_identity
 from expunge.services.worker.protocol import Enrollment
-from expunge.services.worker.server import WorkerServices
+from expunge.services.worker.server import FetchEnrollment, WorkerServices, write_predictor_credentials
 from expunge.training.compilation import compile_kernels
 
 logger = logging.getLogger(__name__)
@@ -45,9 +45,8 @@ def create_worker_settings(enrollment: Enrollment, directory: Path, host: str, p
     """`directory` gets the TLS files, the pretrained bases and the predictors' counters, and nothing else."""
     config = enrollment.config
     if enrollment.ca_certificate:
-        tls = TlsConfig(*(str(directory / name) for name in ("certificate.pem", "key.pem", "ca.pem")))
-        write_private_file(Path(tls.certificate_file), enrollment.predictor_certificate.encode())
-        write_private_file(Path(tls.key_file), enrollment.predictor_key.encode())
+        tls = TlsConfig(*(str(directory / name) for name in ("predictor.pem", "predictor.pem", "ca.pem")))
+        write_predictor_credentials(tls.certificate_file, enrollment)
         write_private_file(Path(tls.ca_file), enrollment.ca_certificate.encode())
         config = replace(config, cluster=replace(config.cluster, tls=tls))
     node = NodeConfig(f"{WORKER_NAME_PREFIX}{socket.gethostname()}-{token_hex(3)}", host, base_port=0)
@@ -75,8 +74,10 @@ def _prepare_kernels(settings: ProcessSettings, ensembles: Sequence[EnsembleDefi
 
 
 class WorkerSupervisor:
-    def __init__(self, enrollment: Enrollment, settings: ProcessSettings, token: Token) -> None:
-        self._services = WorkerServices(enrollment, token)
+    def __init__(
+        self, enrollment: Enrollment, settings: ProcessSettings, token: Token, fetch_enrollment: FetchEnrollment
+    ) -> None:
+        self._services = WorkerServices(enrollment, token, fetch_enrollment)
         self._ensembles = enrollment.ensembles
         self._settings = settings
         self._processes: dict[int, ProcessSettings] = {}

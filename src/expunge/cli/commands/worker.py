@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import ipaddress
 import socket
 import tempfile
@@ -107,7 +108,14 @@ def run_worker(
             f"{settings.node.name} is running {slots} trainer slots and {predictors} predictors"
             f"{f' at {url}' if url else ''}. Press Ctrl-C to stop them."
         )
-        WorkerSupervisor(enrollment, settings, address.token).run_until_stopped(
+
+        async def fetch_predictor_enrollment(token: str) -> Enrollment:
+            renewal = replace(request, has_trainers=False)
+            return await _fetch_enrollment(
+                dataclasses.replace(address, token=token), renewal, connection.timeout_seconds
+            )
+
+        WorkerSupervisor(enrollment, settings, address.token, fetch_predictor_enrollment).run_until_stopped(
             slots, predictors, connection.timeout_seconds, lambda: print_result(result, text, json)
         )
 

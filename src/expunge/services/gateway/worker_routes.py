@@ -13,7 +13,7 @@ from expunge.config import ClusterConfig
 from expunge.data.tombstones.keys import derive_key, derive_training_keys
 from expunge.errors import ForbiddenError, InvalidInputError, OutdatedReleaseError, UnavailableError
 from expunge.format_versions import PROTOCOL_VERSION
-from expunge.services.authorization import Caller
+from expunge.services.authorization import Caller, parse_bearer_token
 from expunge.services.gateway.context import GatewayContext
 from expunge.services.gateway.http import Endpoint, create_json_response, decode_body, get_caller, read_body
 from expunge.services.identity import create_identity
@@ -24,7 +24,9 @@ from expunge.services.worker.protocol import (
     EnrollmentRequest,
     check_worker_protocol,
     compute_relay_salt,
+    derive_relay_token,
     list_relay_salts,
+    list_relay_tokens,
 )
 from expunge.transport.certificates import CertificateAuthority
 from expunge.transport.secrets_file import get_secrets
@@ -32,12 +34,24 @@ from expunge.transport.tls import watch_authorities
 
 MAX_BODY_BYTES = 4096
 CATALOG_TIMEOUT_SECONDS = 2
+TOKEN_AUTHORITY_CLUSTER_VERSION = 2
+
+
+@functools.lru_cache(maxsize=4096)
+def _create_authority(tombstone_key: bytes, relay_token: str) -> CertificateAuthority:
+    """Each relay token has an authority, so retiring a token revokes the certificates that were issued for it.
+
+    The empty `relay_token` gives the only authority of release 0.8.0. No node has the secret of the cluster's own
+    authority, and a worker must not be able to pose as a node.
+    """
+    return CertificateAuthority(derive_key(tombstone_key, "worker certificates", 32).hex() + relay_token)
 
 
 class WorkerRoutes:
     def __init__(self, context: GatewayContext) -> None:
         self._context = context
         self._settings = context.settings
+        self._cluster_salt = compute_relay_salt(create_identity(self._settings), self._settings.cluster_id)
 
     def list_endpoints(self) -> list[Endpoint]:
         return [
@@ -45,17 +59,22 @@ class WorkerRoutes:
             Endpoint("POST", ENROLLMENT_PATH, "worker", self.enroll_worker, Contract(Enrollment, [EnrollmentRequest])),
         ]
 
-    @functools.cached_property
-    def _authority(self) -> CertificateAuthority:
-        """No node has the secret of the cluster's own authority, and a worker must not be able to pose as a node."""
-        return CertificateAuthority(derive_key(self._context.tombstone_key, "worker certificates", 32).hex())
+    def _has_token_authorities(self) -> bool:
+        return self._context.catalog.cluster_version >= TOKEN_AUTHORITY_CLUSTER_VERSION
+
+    def _format_authorities(self) -> str:
+        relay_tokens = list_relay_tokens(self._cluster_salt, get_secrets(self._settings))
+        if not self._has_token_authorities():
+            relay_tokens.append("")
+        authorities = (_create_authority(self._context.tombstone_key, token) for token in relay_tokens)
+        return "".join(authority.certificate.decode() for authority in authorities)
 
     async def list_predictors(self, request: Request) -> Response:
         """List the predictors' URLs. This needs no leader."""
         cluster, worker_urls = self._settings.config.cluster, list(self._context.worker_predictor_urls)
         urls = [cluster.get_url(node, "predictor") for node in self._context.nodes]
         if cluster.tls and worker_urls:
-            return create_json_response(PredictorList(urls, worker_urls, self._authority.certificate.decode()))
+            return create_json_response(PredictorList(urls, worker_urls, self._format_authorities()))
         return create_json_response(PredictorList(urls + worker_urls, worker_urls))
 
     async def enroll_worker(self, request: Request) -> Response:
@@ -81,12 +100,21 @@ class WorkerRoutes:
         if tls := settings.config.cluster.tls:
             enrollment = replace(enrollment, ca_certificate=watch_authorities(tls.ca_file).get_value().certificates)
             if body.predictor_host:
-                _, certificate, key = self._authority.issue_credentials("worker", [body.predictor_host])
-                enrollment = replace(enrollment, predictor_certificate=certificate.decode(), predictor_key=key.decode())
+                enrollment = self._add_predictor_credentials(enrollment, request, body.predictor_host)
         return create_json_response(enrollment)
 
+    def _add_predictor_credentials(self, enrollment: Enrollment, request: Request, host: str) -> Enrollment:
+        token = parse_bearer_token(request.headers["Authorization"].encode("latin-1")).decode()
+        relay_token = derive_relay_token(token, enrollment.relay_salt) if self._has_token_authorities() else ""
+        credentials = _create_authority(self._context.tombstone_key, relay_token).issue_credentials("worker", [host])
+        return replace(
+            enrollment,
+            predictor_certificate=credentials.certificate.decode(),
+            predictor_key=credentials.key.decode(),
+            has_token_authority=bool(relay_token),
+        )
+
     def _select_relay_salt(self, caller: Caller) -> str:
-        cluster_salt = compute_relay_salt(create_identity(self._settings), self._settings.cluster_id)
-        if not (salts := list_relay_salts(cluster_salt, get_secrets(self._settings), caller)):
+        if not (salts := list_relay_salts(self._cluster_salt, get_secrets(self._settings), caller)):
             raise ForbiddenError("the cluster has no worker_token; create one with `expunge rotate-secrets`")
         return salts[0]

@@ -14,7 +14,7 @@ from expunge.errors import InvalidInputError
 from expunge.format_versions import MAX_CLUSTER_VERSION
 from expunge.formats import ByteRange, ClusterIdentity, ObjectReference
 from expunge.protocol import Request
-from expunge.services.authorization import Caller, TokenDigests
+from expunge.services.authorization import Caller, TokenDigests, iterate_tokens
 from expunge.transport.rpc import BulkRequest
 
 ENROLLMENT_PATH = "/v1/worker-enrollments"
@@ -47,6 +47,8 @@ class Enrollment(EnrollmentHeader, frozen=True, kw_only=True):
     ca_certificate: str = ""
     predictor_certificate: str = ""
     predictor_key: str = ""
+    # The authority of `predictor_certificate` is that of the caller's token. Otherwise the finalization revokes it.
+    has_token_authority: bool = False
 
     def __repr__(self) -> str:
         return "Enrollment(...)"
@@ -85,6 +87,15 @@ def list_relay_salts(cluster_salt: str, secrets: Secrets, caller: Caller) -> lis
 def derive_relay_token(token: str, relay_salt: str) -> str:
     """Return what a worker presents to the relays. They accept it while `token` has the worker scope."""
     return hmac.digest(token.encode(), f"expunge relay token {relay_salt}".encode(), "sha256").hex()
+
+
+def list_relay_tokens(cluster_salt: str, secrets: Secrets) -> list[str]:
+    """Return each token that the relays accept."""
+    return [
+        derive_relay_token(token, salt)
+        for token, caller in iterate_tokens(secrets)
+        for salt in list_relay_salts(cluster_salt, secrets, caller)
+    ]
 
 
 class GetObjectRange(BulkRequest[memoryview], frozen=True):

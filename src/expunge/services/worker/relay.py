@@ -14,7 +14,7 @@ from expunge.formats import ObjectReference, parse_shard_group
 from expunge.protocol import Reply, Request
 from expunge.services.agent.client import AgentLeaderClient
 from expunge.services.agent.protocol import FORWARDED_REQUEST_TYPES
-from expunge.services.authorization import TokenDigests, compute_predictor_digests, iterate_tokens
+from expunge.services.authorization import TokenDigests, compute_predictor_digests
 from expunge.services.grantor.client import GrantorClient
 from expunge.services.identity import create_identity
 from expunge.services.node_ledger import NodeLedger, ReadCachedAncestors
@@ -26,8 +26,7 @@ from expunge.services.worker.protocol import (
     ReadServingKeys,
     RelayRound,
     compute_relay_salt,
-    derive_relay_token,
-    list_relay_salts,
+    list_relay_tokens,
 )
 from expunge.storage.ledger.protocol import SelectTombstones
 from expunge.storage.metadata.backends import open_metadata_store
@@ -44,13 +43,7 @@ LEADER_TIMEOUT_SECONDS = 2
 
 def watch_relay_tokens(settings: ProcessSettings) -> Callable[[], list[str]]:
     cluster_salt = compute_relay_salt(create_identity(settings), settings.cluster_id)
-    return watch_secrets(settings).derive_value(
-        lambda secrets: [
-            derive_relay_token(token, salt)
-            for token, caller in iterate_tokens(secrets)
-            for salt in list_relay_salts(cluster_salt, secrets, caller)
-        ]
-    )
+    return watch_secrets(settings).derive_value(lambda secrets: list_relay_tokens(cluster_salt, secrets))
 
 
 class WorkerRelay:

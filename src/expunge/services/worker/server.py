@@ -2,13 +2,15 @@
 
 import asyncio
 import contextlib
+import logging
+from collections.abc import Awaitable, Callable
 from pathlib import Path
 
 from expunge.client.tokens import Token, watch_token
 from expunge.config import ProcessSettings
 from expunge.data.tombstones.keys import RestrictedKey
 from expunge.data.tombstones.runs import TombstoneRun
-from expunge.errors import UnauthorizedError, UnavailableError
+from expunge.errors import ExpungeError, UnauthorizedError, UnavailableError
 from expunge.models.bases import get_base_store
 from expunge.protocol import GetLedgerHead
 from expunge.services.authorization import TokenDigests
@@ -30,16 +32,19 @@ from expunge.services.worker.protocol import Enrollment, GetAuthorities, GetToke
 from expunge.storage.disk.durability import replace_file
 from expunge.transport.rpc import RpcPool
 
+logger = logging.getLogger(__name__)
+
 REFRESH_INTERVAL_SECONDS = 1
+# Enrolls with the given token.
+FetchEnrollment = Callable[[str], Awaitable[Enrollment]]
 
 
 class WorkerServices:
     """Holds no connection between calls, so a process may fork after `load_tombstones`."""
 
-    def __init__(self, enrollment: Enrollment, token: Token) -> None:
-        self._get_relay_token = watch_token(token).derive_value(
-            lambda value: derive_relay_token(value, enrollment.relay_salt)
-        )
+    def __init__(self, enrollment: Enrollment, token: Token, fetch_enrollment: FetchEnrollment) -> None:
+        self._token, self._fetch_enrollment = watch_token(token), fetch_enrollment
+        self._get_relay_token = self._token.derive_value(lambda value: derive_relay_token(value, enrollment.relay_salt))
         self._key = RestrictedKey(enrollment.training_keys)
         self._downloading_role = "trainer" if enrollment.training_keys else "predictor"
         self._tombstone_runs: list[TombstoneRun] = []
@@ -80,7 +85,9 @@ class WorkerServices:
         async with asyncio.TaskGroup() as tasks:
             refresh = tasks.create_task(follow_token_rotations())
             downloads = tasks.create_task(self._follow_nodes(settings, relay))
+            renewals = tasks.create_task(self._renew_certificates(settings))
             await predictor.serve(stop)
+            renewals.cancel()
             refresh.cancel()
             downloads.cancel()
 
@@ -98,9 +105,29 @@ class WorkerServices:
                 downloader = BaseDownloader(get_base_store(settings.node_directory), pool)
                 await downloader.follow_nodes(settings.config.cluster.nodes)
 
+    async def _renew_certificates(self, settings: ProcessSettings) -> None:
+        """A certificate is valid only as long as the token that obtained it. One predictor renews it for all."""
+        if (tls := settings.config.cluster.tls) is None or settings.process_index != 0:
+            return
+        enrolled_token = None
+        while True:
+            if (token := self._token.get_value()) != enrolled_token:
+                try:
+                    if (enrollment := await self._fetch_enrollment(token)).has_token_authority:
+                        write_predictor_credentials(tls.certificate_file, enrollment)
+                        enrolled_token = token
+                except (ExpungeError, OSError) as error:
+                    logger.warning("cannot renew the predictors' certificate: %s", error)
+            await asyncio.sleep(REFRESH_INTERVAL_SECONDS)
+
     def _create_relay_client(self, settings: ProcessSettings) -> RelayClient:
         cluster = settings.config.cluster
         return RelayClient(RpcPool(self._get_relay_token, cluster.tls), cluster.nodes)
+
+
+def write_predictor_credentials(path: str, enrollment: Enrollment) -> None:
+    """The certificate and its key share a file, so that one rename replaces both."""
+    replace_file(path, (enrollment.predictor_certificate + enrollment.predictor_key).encode(), should_sync=False)
 
 
 async def _follow_authorities(relay: RelayClient, ca_path: Path) -> None:
