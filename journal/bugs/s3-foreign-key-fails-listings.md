@@ -30,7 +30,7 @@ Rejected: checking `ListBucketResult` in the raw reply. obstore exposes neither 
 
 Two requests instead of one, and one more for each empty ancestor. Confirming that a top-level directory is absent reads all top-level entries
 of the prefix, and fails if one of them is named `.` or has a control character. The entries of an ancestor count as complete unless they end
-on a full page, so a short page and two error documents in one listing could still hide a directory.
+on a full page, so a short page and two error documents in one listing could still hide a directory. [That fix](s3-short-page-hides-directory.md) has replaced these rules.
 
 ## Tests
 

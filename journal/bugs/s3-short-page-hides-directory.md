@@ -1,6 +1,6 @@
 # A short page and error documents hide a directory of a bucket
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -19,10 +19,10 @@ The rule for a directory with keys had the same hole: a short page that ends wit
 
 A listing ends only at a key after the directory, which no error document can imitate. It looks in the parent first, then in the whole prefix, and then writes the end key.
 
-## What remains
+That left the old rules in two cases: the credentials cannot write the end key, or the page has a key that obstore rejects. I held that a fix needed the raw reply from obstore.
+It needs only [a signed URL](s3-rules-keep-or-delete-objects.md). In those cases the directory is now listed again with aiohttp, and each reply must be a `ListBucketResult`. The old rules are deleted.
 
-The old rules still apply in two cases: the directory is the last of the prefix, which has no end key, and the credentials cannot write one; or the page has a key that obstore rejects.
-A refusal would fail restores with read-only credentials, and bring back [the outage beside a foreign key](s3-foreign-key-fails-listings.md). A fix needs the raw reply from obstore.
+Using that for every listing would remove the end key too. But each distinct query needs its own signer, which takes 20 ms and fetches a role's credentials again.
 
 ## Cost
 
@@ -33,4 +33,6 @@ On a loopback mock, its median of 200 was 1.5 ms in three runs, and 2.4, 2.9 and
 
 - `tests/storage/bucket/test_short_listing_page.py::test_directory_after_a_short_page_is_not_reported_as_empty`
 - `tests/storage/bucket/test_short_listing_page.py::test_short_pages_and_error_documents_hide_no_key`
-- `tests/storage/bucket/test_short_listing_page.py::test_short_page_hides_no_directory_from_read_only_credentials`, which is expected to fail
+- `tests/storage/bucket/test_short_listing_page.py::test_short_page_hides_no_directory_from_read_only_credentials`
+- `tests/storage/bucket/test_short_listing_page.py::test_no_error_documents_hide_a_key_without_the_end_key`
+- `tests/storage/bucket/test_short_listing_page.py::test_garage_accepts_the_signature_of_each_page`

@@ -407,6 +407,8 @@ class ClusterConfig(Section, frozen=True):
     # In place of `nodes`: three or more addresses, as HOST or HOST:BASE_PORT. These nodes found a new cluster together,
     # and any other node joins through them.
     seeds: tuple[str, ...] = ()
+    # Declares that each deletion in the bucket of `s3` reaches its replicas. Otherwise a replication rule is refused.
+    bucket_replicates_deletions: bool = False
 
     def list_initial_members(self) -> tuple[NodeConfig, ...]:
         """Return the members with which a new cluster is founded. `QuorumView` has those of a running one."""

@@ -16,6 +16,7 @@ XML_DECLARATION = '<?xml version="1.0" encoding="UTF-8"?>\n'
 ROLE_CREDENTIALS = {"AccessKeyId": "ROLEKEY", "SecretAccessKey": "secret", "Expiration": "2099-01-01T00:00:00Z"}
 SESSION_TOKEN = "session-token"
 PAGE_SIZE = 1000
+CONFIGURATION_TAGS = {"replication": "ReplicationConfiguration", "lifecycle": "LifecycleConfiguration"}
 
 
 class MockS3(ThreadingHTTPServer):
@@ -26,6 +27,8 @@ class MockS3(ThreadingHTTPServer):
         self.config = S3Config(f"http://127.0.0.1:{self.server_port}", "test", "mock-key-id", "mock-secret-key")
         self.objects: dict[str, bytes] = {}
         self.version_id: str | None = None
+        # The XML of the rules, by a value of CONFIGURATION_TAGS.
+        self.rules: dict[str, str] = {}
         # Listings ascend by this function of the key.
         self.get_sort_key: Callable[[str], Any] = str
         # Runs before each request, and may block. A status and an error code replace the response.
@@ -52,6 +55,11 @@ class RequestHandler(BaseHTTPRequestHandler):
             self.send_body(204, b"", {})
         elif "delete" in self.query:  # Some services lack DeleteObjects.
             self.send_error_document(400, "NotImplemented")
+        elif tag := next((CONFIGURATION_TAGS[name] for name in self.query if name in CONFIGURATION_TAGS), None):
+            if tag in self.server.rules:
+                self.send_xml(200, tag, self.server.rules[tag])
+            else:
+                self.send_error_document(404, f"NoSuch{tag}")
         elif "list-type" in self.query:
             self.send_listing()
         elif self.key not in objects:

@@ -3,11 +3,13 @@
 import itertools
 from contextlib import suppress
 
+import obstore
 import pytest
 
 from expunge.errors import UnavailableError
+from expunge.storage.bucket import s3_listing
 from expunge.storage.bucket.s3_client import create_store
-from expunge.storage.bucket.s3_listing import list_directory_async
+from expunge.storage.bucket.s3_listing import list_directory, list_directory_async
 from tests.support import mock_s3 as mock_s3_module
 
 
@@ -46,7 +48,6 @@ async def test_directory_with_a_later_sibling_takes_one_request(mock_s3):
     assert len(requests) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/s3-short-page-hides-directory.md")
 async def test_short_page_hides_no_directory_from_read_only_credentials(mock_s3, monkeypatch):
     def fail_request(request):
         if request.command != "GET":
@@ -59,3 +60,40 @@ async def test_short_page_hides_no_directory_from_read_only_credentials(mock_s3,
     mock_s3.intercept_request = fail_request
     with suppress(UnavailableError):
         assert await list_directory_async(create_store(mock_s3.config, ""), "b") == ["entry"]
+
+
+@pytest.mark.parametrize("foreign_keys", [[], ["a/c//1"]], ids=["read_only", "foreign_key"])
+async def test_no_error_documents_hide_a_key_without_the_end_key(mock_s3, monkeypatch, foreign_keys):
+    def fail_request(request):
+        if request.command != "GET":
+            return 403, "AccessDenied"
+        return errors.pop() if errors else None
+
+    monkeypatch.setattr(mock_s3_module, "PAGE_SIZE", 2)
+    mock_s3.objects = {f"expunge/{key}": b"" for key in ("a/b/1", "a/b/2", "a/b/3", *foreign_keys)}
+    mock_s3.intercept_request = fail_request
+    store, listed_count = create_store(mock_s3.config, ""), 0
+    for pattern in itertools.product((None, (200, "InternalError")), repeat=7):
+        errors = list(pattern)
+        with suppress(UnavailableError):
+            assert await list_directory_async(store, "a/b") == ["1", "2", "3"], pattern
+            listed_count += 1
+    assert listed_count > 16
+
+
+async def test_garage_accepts_the_signature_of_each_page(garage, monkeypatch):
+    async def fetch_short_page(store, query, root_tag):
+        queries.append(dict(query))
+        return await fetch_document(store, query | {"max-keys": "2"}, root_tag)
+
+    def refuse_write(*arguments):
+        raise OSError("status code: 403")
+
+    store, names = create_store(garage.config, "x y"), ["1", "2", "3+4", "5", "6"]
+    for name in names:
+        obstore.put(store, f"a+b=c&d/{name}", b"")
+    queries, fetch_document = [], s3_listing.fetch_document
+    monkeypatch.setattr(s3_listing, "fetch_document", fetch_short_page)
+    monkeypatch.setattr(obstore, "put", refuse_write)
+    assert list_directory(store, "a+b=c&d") == names
+    assert len(queries) == 3

@@ -81,10 +81,10 @@ def _back_up_to_bucket(
     client: Client, path: Path, keep_duration: timedelta, is_full: bool, report_progress: Callable[[int, int], None]
 ) -> tuple[object, str]:
     # A backup to a directory needs no obstore.
-    from expunge.cluster.backup.bucket import BackupBucket, load_bucket_config
+    from expunge.cluster.backup.bucket import open_backup_bucket
     from expunge.cluster.backup.bucket_run import create_bucket_backup
 
-    bucket = BackupBucket(load_bucket_config(path))
+    bucket = open_backup_bucket(path)
     result = create_bucket_backup(client, bucket, keep_duration, is_full, report_progress)
     lines = [
         f"Wrote and verified {result.record_count:,} records and {result.model_count} models to {bucket.url}, as the"

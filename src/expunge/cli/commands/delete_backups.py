@@ -5,7 +5,7 @@ from pathlib import Path
 
 from expunge.cli.commands.backup import convert_days
 from expunge.cli.output import print_result
-from expunge.cluster.backup.bucket import BackupBucket, load_bucket_config
+from expunge.cluster.backup.bucket import open_backup_bucket
 
 
 def run_delete_backups(*, bucket: Path, keep_days: float, json: bool = False) -> None:
@@ -20,7 +20,7 @@ def run_delete_backups(*, bucket: Path, keep_days: float, json: bool = False) ->
     json
         Print the result as JSON.
     """
-    end_time, backups = datetime.now(UTC) - convert_days(keep_days), BackupBucket(load_bucket_config(bucket))
+    end_time, backups = datetime.now(UTC) - convert_days(keep_days), open_backup_bucket(bucket)
     backups.check_versioning()
     deleted_ids = backups.delete_old_chains(end_time)
     print_result({"deleted_ids": deleted_ids}, f"Deleted {len(deleted_ids)} backup(s) from {backups.url}.", json)

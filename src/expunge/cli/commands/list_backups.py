@@ -6,7 +6,7 @@ from pathlib import Path
 from msgspec import Struct
 
 from expunge.cli.output import format_table, print_result
-from expunge.cluster.backup.bucket import BackupBucket, BackupName, list_complete_names, load_bucket_config
+from expunge.cluster.backup.bucket import BackupName, list_complete_names, open_backup_bucket
 from expunge.errors import InvalidInputError
 
 
@@ -29,7 +29,7 @@ def run_list_backups(*, bucket: Path, json: bool = False) -> None:
     json
         Print the result as JSON.
     """
-    backups = BackupBucket(load_bucket_config(bucket))
+    backups = open_backup_bucket(bucket)
     listing = backups.list_backups()
     complete_names = set(list_complete_names(listing))
 

@@ -153,9 +153,9 @@ def run_restore(
 
 
 def _open_bucket_backup(config_path: Path, backup_id: str | None) -> Backup:
-    from expunge.cluster.backup.bucket import BackupBucket, load_bucket_config  # Other restores need no obstore.
+    from expunge.cluster.backup.bucket import open_backup_bucket  # Other restores need no obstore.
 
-    backup = BackupBucket(load_bucket_config(config_path)).open_backup(backup_id)
+    backup = open_backup_bucket(config_path).open_backup(backup_id)
     print(f"Restoring the backup of {backup.summary.started_at:%Y-%m-%d %H:%M:%S} UTC.", file=sys.stderr)
     return backup
 

@@ -31,6 +31,7 @@ from expunge.errors import InvalidInputError, NotFoundError
 from expunge.format_versions import BACKUP_FORMAT, BUCKET_BACKUP_FORMAT
 from expunge.storage.backup_files import ArchiveReader
 from expunge.storage.bucket.objects import compute_transfer_timeout, find_versioning_error
+from expunge.storage.bucket.rules import find_replication_error
 from expunge.storage.bucket.s3_client import delete_keys, format_url, translate_errors, watch_store
 from expunge.storage.bucket.s3_listing import list_directory
 
@@ -45,6 +46,7 @@ _KEY_PATTERN = re.compile(rf"({_ID_PATTERN})/({_ID_PATTERN})/[^/]+")
 class _BucketFile(Section, frozen=True):
     bucket: S3Config
     allow_plaintext: bool = False
+    bucket_replicates_deletions: bool = False
 
 
 class BucketSummary(msgspec.Struct, frozen=True):
@@ -99,7 +101,7 @@ def list_complete_names(listing: Listing) -> list[BackupName]:
     return sorted(name for name in names if name.get_full_name() in names)
 
 
-def load_bucket_config(path: Path) -> S3Config:
+def open_backup_bucket(path: Path) -> "BackupBucket":
     """Read the `[bucket]` table of `path`. Relative file names in it are resolved against its directory."""
     try:
         content = msgspec.toml.decode(path.read_text("utf-8-sig"), type=_BucketFile)
@@ -112,14 +114,15 @@ def load_bucket_config(path: Path) -> S3Config:
         )
     paths = {key: getattr(config, key) for key in ("ca_file", "credentials_file")}
     paths = {key: str(path.absolute().parent / os.path.expanduser(value)) for key, value in paths.items() if value}
-    return msgspec.structs.replace(config, **paths)
+    return BackupBucket(msgspec.structs.replace(config, **paths), content.bucket_replicates_deletions)
 
 
 class BackupBucket:
     """Every method raises UnavailableError if the bucket does not answer."""
 
-    def __init__(self, config: S3Config) -> None:
+    def __init__(self, config: S3Config, replicates_deletions: bool = False) -> None:
         self.url = f"{format_url(config)}/{DIRECTORY_NAME}"
+        self._replicates_deletions = replicates_deletions
         self._get_store = watch_store(config, "")
         self._get_transfer_store = watch_store(config, "", compute_transfer_timeout(PIECE_BYTES))
 
@@ -132,7 +135,11 @@ class BackupBucket:
         return listing
 
     def check_versioning(self) -> None:
-        if error := asyncio.run(find_versioning_error(self._get_store())):
+        """Raise InvalidInputError if versions or replicas keep deleted objects."""
+        error = asyncio.run(find_versioning_error(self._get_store()))
+        if not error and not self._replicates_deletions:
+            error = asyncio.run(find_replication_error(self._get_store(), f"{DIRECTORY_NAME}/"))
+        if error:
             raise InvalidInputError(f"{self.url} would keep the records of deleted backups. {error}")
 
     def delete_backups(self, listing: Listing, names: Collection[BackupName]) -> None:

@@ -1,9 +1,10 @@
 """Checks, with a few temporary objects, each behavior of an S3 service on which Expunge relies.
 
-`objects.py` checks versioning, which an archive's bucket may have. Expunge needs neither DeleteObjects, multipart
-uploads nor conditional writes.
+`objects.py` checks versioning and replication, which an archive's bucket may have. Expunge needs neither DeleteObjects,
+multipart uploads nor conditional writes.
 """
 
+import asyncio
 import contextlib
 import logging
 from secrets import token_hex
@@ -13,6 +14,7 @@ from obstore.store import S3Store
 
 from expunge.config import S3Config
 from expunge.errors import InvalidInputError, NotFoundError, UnavailableError
+from expunge.storage.bucket.rules import find_expiration_error
 from expunge.storage.bucket.s3_client import create_store, delete_keys, format_url, translate_errors
 
 logger = logging.getLogger(__name__)
@@ -43,6 +45,20 @@ async def check_bucket_features(section: str, config: S3Config) -> None:
         raise InvalidInputError(
             f"[cluster.{section}] {format_url(config)} lacks a feature that Expunge needs: {feature}"
         )
+    if section == "ledger_archive":  # Each store checks the rules of [cluster.s3] while it runs.
+        await _check_archive_expiration(config)
+
+
+async def _check_archive_expiration(config: S3Config) -> None:
+    """An erasure that has expired from the archive would be missing in a restore."""
+    try:
+        async with asyncio.timeout(REQUEST_TIMEOUT_SECONDS):
+            error = await find_expiration_error(create_store(config, ""), "ledger-")
+    except (UnavailableError, TimeoutError) as failure:
+        logger.warning("cannot check the rules of [cluster.ledger_archive]: %r", failure)
+        return
+    if error:
+        raise InvalidInputError(f"[cluster.ledger_archive] {format_url(config)} would lose erasures. {error}")
 
 
 async def _find_missing_feature(store: S3Store, written_keys: list[str]) -> str | None:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 import math
 import random
 import time
@@ -15,10 +16,17 @@ from obstore.store import S3Store
 from expunge.config import S3Config
 from expunge.errors import NotFoundError, UnavailableError
 from expunge.storage.bucket import s3_client
+from expunge.storage.bucket.rules import find_expiration_error, find_replication_error
 from expunge.storage.bucket.s3_client import S3Error, delete_keys, translate_errors, watch_store
 from expunge.storage.bucket.s3_listing import check_key_order, list_directory_async
 
+logger = logging.getLogger(__name__)
+
 SAFETY_CHECK_INTERVAL_SECONDS = 10
+# Services limit the rate of requests for a bucket's configuration. A bucket with a rule gets the shorter interval.
+RULE_CHECK_INTERVAL_SECONDS = 60
+# Writes and deletions wait for the check.
+RULE_CHECK_TIMEOUT_SECONDS = 5
 # The timeout of a transfer grows with its size at this rate.
 MIN_BYTES_PER_SECOND = 1e6
 # obstore has one timeout for all requests of a client, so asyncio.timeout bounds each transfer instead.
@@ -61,9 +69,14 @@ class Bucket:
     """Every method raises UnavailableError if the bucket does not answer."""
 
     def __init__(
-        self, config: S3Config, prefix_name: str, check_claim: Callable[[], Awaitable[None]] | None = None
+        self,
+        config: S3Config,
+        prefix_name: str,
+        check_claim: Callable[[], Awaitable[None]] | None = None,
+        replicates_deletions: bool = False,
     ) -> None:
         """`check_claim` precedes writes and deletions, at most every SAFETY_CHECK_INTERVAL_SECONDS."""
+        self._replicates_deletions = replicates_deletions
         self._check_claim = check_claim
         self._prefix_name = prefix_name
         self._get_store = watch_store(config, prefix_name)
@@ -77,6 +90,8 @@ class Bucket:
         self._versioning_error: str | None = None
         # The keys that were deleted while no probe could show that the bucket keeps no versions.
         self._unconfirmed_keys: set[str] = set()
+        self._rule_check_time = -math.inf
+        self._rule_error: str | None = None
 
     async def write(self, key: str, data: memoryview, report_unknown_outcome: Callable[[], None]) -> None:
         """Call `report_unknown_outcome` for each failed PUT that may still be applied, even if a retry succeeds."""
@@ -152,9 +167,24 @@ class Bucket:
                 if self._check_claim is not None:
                     await self._check_claim()
                 self._versioning_error = await find_versioning_error(self._get_store())
+                if self._rule_error or time.monotonic() >= self._rule_check_time + RULE_CHECK_INTERVAL_SECONDS:
+                    await self._check_rules()
                 self._safety_check_time = time.monotonic()
-        if self._versioning_error:
-            raise UnavailableError(self._versioning_error)
+        if error := self._versioning_error or self._rule_error:
+            raise UnavailableError(error)
+
+    async def _check_rules(self) -> None:
+        """A failed request keeps the last result, because the objects may be available without the configuration."""
+        store = self._get_store()
+        try:
+            async with asyncio.timeout(RULE_CHECK_TIMEOUT_SECONDS):
+                error = await find_expiration_error(store)
+                if not error and not self._replicates_deletions:
+                    error = await find_replication_error(store)
+        except (UnavailableError, TimeoutError) as failure:
+            logger.warning("cannot check the rules of the bucket: %r", failure)
+        else:
+            self._rule_error, self._rule_check_time = error, time.monotonic()
 
 
 async def find_versioning_error(store: S3Store) -> str | None:

@@ -66,7 +66,7 @@ def create_store(
     options.update(files.key_options)
     if files.authorities:
         client_options["root_certificate"] = files.authorities
-    with _hide_client_variables():
+    with hide_client_variables():
         return S3Store(
             **options,
             virtual_hosted_style_request=False,
@@ -124,7 +124,7 @@ async def delete_keys(store: S3Store, keys: Sequence[str], is_verified: bool = F
 
 
 @contextlib.contextmanager
-def _hide_client_variables() -> Iterator[None]:
+def hide_client_variables() -> Iterator[None]:
     """obstore reads these when it creates a store, and AWS_ENDPOINT_URL_S3 even overrides an explicit endpoint."""
     names = [name for name in os.environ if name.upper().startswith("AWS_") or name.upper().endswith("_PROXY")]
     variables = {name: os.environ.pop(name) for name in names}

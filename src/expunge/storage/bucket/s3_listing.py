@@ -6,17 +6,17 @@ the directory: in its parent, or else in the configured prefix. If that has none
 which belongs to no cluster and is never deleted.
 
 That may need permission to write, and obstore rejects a page in which another program has a key such as `a//b`. In
-these two cases, weaker evidence suffices, which a short page and two error documents can imitate:
-
-- A request that starts before the directory's last known key returns no later one.
-- The entries of an ancestor do not include the directory.
+these two cases, the directory is listed again with requests whose replies are parsed here (`s3_documents.py`). Each
+distinct query needs a client of its own, so the other cases do not use them.
 
 All of this relies on the order of the keys, so each page is checked for it.
 """
 
+import asyncio
 import itertools
 import math
 from collections.abc import Generator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from http import HTTPStatus
 from typing import TYPE_CHECKING, Literal, NamedTuple
 
@@ -24,9 +24,10 @@ import obstore
 from obstore.store import S3Store
 
 from expunge.storage.bucket.s3_client import S3Error, translate_errors
+from expunge.storage.bucket.s3_documents import fetch_document, get_key_prefix
 
 if TYPE_CHECKING:
-    from obstore import ListResult, ObjectMeta
+    from obstore import ObjectMeta
 
 # The name of every directory starts with a hexadecimal digit.
 END_KEY = "zz-end-of-listing"
@@ -36,9 +37,9 @@ _INVALID_KEY_MESSAGE = "invalid path"
 
 
 class _Request(NamedTuple):
-    """The reply is one page of the keys after `offset`, the entries directly in `path`, or empty for a write."""
+    """The reply is one page of the keys after `offset`, all keys in `path`, or empty for a write."""
 
-    kind: Literal["page", "entries", "write"]
+    kind: Literal["page", "documents", "write"]
     path: str
     offset: str | None = None
 
@@ -54,8 +55,10 @@ def list_directory(root_store: S3Store, directory: str, max_count: float = math.
                 if request.kind == "page":
                     pages = obstore.list(root_store, request.path, offset=request.offset, chunk_size=_PAGE_SIZE)
                     reply = _get_keys(next(pages, []), request.offset)
-                elif request.kind == "entries":
-                    reply = _get_entries(obstore.list_with_delimiter(root_store, request.path))
+                elif request.kind == "documents":
+                    with ThreadPoolExecutor(1) as executor:  # The caller's thread may run an event loop.
+                        listing = _list_from_documents(root_store, request.path, max_count)
+                        reply = executor.submit(asyncio.run, listing).result()
                 else:
                     obstore.put(root_store, request.path, b"")
         except S3Error as error:
@@ -77,8 +80,8 @@ async def list_directory_async(root_store: S3Store, directory: str) -> list[str]
                 if request.kind == "page":
                     pages = obstore.list(root_store, request.path, offset=request.offset, chunk_size=_PAGE_SIZE)
                     reply = _get_keys(await anext(pages, []), request.offset)
-                elif request.kind == "entries":
-                    reply = _get_entries(await obstore.list_with_delimiter_async(root_store, request.path))
+                elif request.kind == "documents":
+                    reply = await _list_from_documents(root_store, request.path, math.inf)
                 else:
                     await obstore.put_async(root_store, request.path, b"")
         except S3Error as error:
@@ -105,19 +108,13 @@ def _get_keys(page: "Sequence[ObjectMeta]", offset: str | None) -> list[str]:
     return keys
 
 
-def _get_entries(result: "ListResult[Sequence[ObjectMeta]]") -> list[str]:
-    return [*(f"{prefix}/" for prefix in result["common_prefixes"]), *(item["path"] for item in result["objects"])]
-
-
 def _generate_requests(directory: str, max_count: float) -> Generator[_Request, list[str], list[str]]:
     try:
         keys = yield from _list_until_later_key(directory, max_count)
     except S3Error as error:
         if error.status != HTTPStatus.FORBIDDEN and _INVALID_KEY_MESSAGE not in str(error):
             raise
-        keys = yield from _list_until_repeated_key(directory, max_count)
-        if not keys and not (yield from _is_absent(directory)):
-            raise
+        keys = yield _Request("documents", directory)
     return [key.removeprefix(f"{directory}/") for key in keys if key.startswith(f"{directory}/")]
 
 
@@ -138,23 +135,17 @@ def _list_until_later_key(directory: str, max_count: float) -> Generator[_Reques
     raise S3Error(f"S3: the listing of {directory} is incomplete, because it lacks the key {END_KEY}")
 
 
-def _list_until_repeated_key(directory: str, max_count: float) -> Generator[_Request, list[str], list[str]]:
-    """Return no key if a reply is empty."""
-    keys: list[str] = []
-    while page := (yield _Request("page", directory, keys[-2] if len(keys) > 1 else None)):
-        later_keys = [key for key in page if not keys or key > keys[-1]]
-        keys += later_keys
-        if not later_keys or len(keys) >= max_count:
+async def _list_from_documents(root_store: S3Store, directory: str, max_count: float) -> list[str]:
+    key_prefix, keys = get_key_prefix(root_store), list[str]()
+    query = {"list-type": "2", "prefix": f"{key_prefix}{directory}/"}
+    while True:
+        document = await fetch_document(root_store, query, "ListBucketResult")
+        page = [item.findtext("Key", "").removeprefix(key_prefix) for item in document.iterfind("Contents")]
+        check_key_order(page, keys[-1] if keys else None)
+        keys += [key for key in page if all(key.split("/"))]  # Expunge writes no key with an empty segment.
+        token = document.findtext("NextContinuationToken")
+        if len(keys) >= max_count or not (token or document.findtext("IsTruncated") == "true"):
             return keys
-    return []
-
-
-def _is_absent(directory: str) -> Generator[_Request, list[str], bool]:
-    while directory:
-        parent = directory.rpartition("/")[0]
-        if entries := (yield _Request("entries", parent)):
-            # After a full page, an error document may have ended the listing.
-            is_complete = len(entries) % _PAGE_SIZE != 0 or max(entries) > f"{directory}/"
-            return is_complete and f"{directory}/" not in entries
-        directory = parent
-    return False
+        if not token or token == query.get("continuation-token"):
+            raise S3Error(f"S3: the listing of {directory} is incomplete, and has no new continuation token")
+        query["continuation-token"] = token

@@ -18,7 +18,7 @@ def open_bucket(settings: ProcessSettings, check_claim: Callable[[], Awaitable[N
         return None
     if settings.bucket_prefix is None:
         raise InvariantError("settings with [cluster.s3] need a bucket_prefix")
-    return Bucket(config, settings.bucket_prefix, check_claim)
+    return Bucket(config, settings.bucket_prefix, check_claim, settings.config.cluster.bucket_replicates_deletions)
 
 
 def open_prefix_claim(settings: ProcessSettings) -> PrefixClaim | None:
