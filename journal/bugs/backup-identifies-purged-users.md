@@ -24,8 +24,8 @@ of the copy's records gets that moment's batch number too. The format is unchang
 
 Encrypting the archives was rejected: `expunge backup` verifies them on a machine that has only a token.
 
-A shard that awaits a retrain during the backup is still recognizable, because it has no model. That concerns a user who is not yet purged, and whose records any
-backup from before the request holds in full. Comparing two backups shows who is missing from the later one in any case.
+A shard that awaits a retrain during the backup has no model, which is [another bug](backup-identifies-untrained-erasure.md).
+Comparing two backups shows who is missing from the later one in any case.
 
 ## Cost
 

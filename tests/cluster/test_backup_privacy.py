@@ -1,13 +1,22 @@
 """What a backup reveals about purged users to a reader without the secrets."""
 
+import itertools
+import signal
+from types import SimpleNamespace
+
+import pytest
+
+from expunge.cluster.backup import pending_shards
 from expunge.cluster.backup.directory import Backup
+from expunge.cluster.backup.download import create_backup
+from expunge.data.tombstones.listed_shards import is_shard_listed
 from expunge.errors import InvalidInputError
 from expunge.training.manifests import decode_manifest
 from tests.support.ensembles import build_ensemble, check_ensembles
 from tests.support.in_memory_shard import create_record
 from tests.support.restores import run_backup, run_restore
 from tests.support.system import create_config, create_records, remove_users
-from tests.support.waiting import WAIT_SECONDS
+from tests.support.waiting import WAIT_SECONDS, wait_until
 
 ENSEMBLE_NAMES = ["default", "second"]
 
@@ -59,3 +68,49 @@ def test_delta_segments_in_a_backup_do_not_identify_the_shard_of_a_purged_user(s
     for shard in backup.shards:
         delta_counts.append(sum(item.delta is not None for item in read_shard_manifest(backup, shard).partitions))
     assert not any(delta_counts), delta_counts
+
+
+@pytest.mark.parametrize(
+    "is_training_stalled",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="journal/bugs/backup-identifies-untrained-erasure.md"
+            ),
+        ),
+    ],
+)
+def test_backup_before_the_retrain_marks_no_shard_of_a_second_layout(
+    start_cluster, tmp_path, monkeypatch, is_training_stalled
+):
+    def resume_training(count, total):
+        if count == total and not is_training_stalled:
+            cluster.signal_processes(signal.SIGCONT, role="trainer")
+
+    if is_training_stalled:
+        clock = SimpleNamespace(monotonic=itertools.count(0, 100).__next__, sleep=lambda seconds: None)
+        monkeypatch.setattr(pending_shards, "time", clock)
+    cluster, records = start_cluster(create_config(), node_count=1), create_records(120)
+    with cluster.create_client() as client:
+        client.ingest(records)
+        build_ensemble(client, "second")
+        check_ensembles(client, records, ENSEMBLE_NAMES)
+        cluster.signal_processes(signal.SIGSTOP, role="trainer")
+        try:
+            client.erase(["u0"], wait="queued")
+            wait_until(lambda: client.get_status().erasure_sequence)
+            create_backup(client, tmp_path / "backup", resume_training)
+        finally:
+            cluster.signal_processes(signal.SIGCONT, role="trainer")
+    backup = Backup(tmp_path / "backup")
+    shards = [shard for shard in backup.shards if not is_shard_listed(shard.shard_index)]
+    assert [bool(shard.model and not shard.results) for shard in shards] == [True] * 7
+    assert len({read_job_counters(backup, shard) for shard in shards}) == 1
+
+    cluster.stop()
+    run_restore(cluster, tmp_path / "backup")
+    cluster.start()
+    with cluster.create_client() as client:
+        check_ensembles(client, remove_users(records, ["u0"]), ENSEMBLE_NAMES)

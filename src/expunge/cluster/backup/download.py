@@ -28,6 +28,7 @@ from expunge.cluster.backup.directory import (
     get_catalog,
     get_shard_file_name,
 )
+from expunge.cluster.backup.pending_shards import replace_pending_copies
 from expunge.cluster.files import create_private_directory, open_private, write_private_file
 from expunge.data.kernels.parallel import map_in_threads
 from expunge.errors import (
@@ -167,6 +168,14 @@ def download_archives(
     for index, shard in zip(ensemble_names, map_in_threads(download_shard, ensemble_names), strict=True):
         shards[index] = shard
         report_progress(len(shards), len(ensemble_names))
+
+    def replace_copy(index: int) -> ShardCopy | None:
+        destination.delete_file(get_shard_file_name(index))
+        shards[index] = shard = download_shard(index)
+        return shard.contents if shard else None
+
+    copies = {index: shard.contents for index, shard in shards.items() if shard}
+    replace_pending_copies(client, copies, ensemble_names, replace_copy)
     # The ledger comes last, so that it has every erasure that a shard has applied.
     ledger = _download_archive(
         lambda file: client.download_backup_archive(None, file), destination, LEDGER_FILE_NAME, LedgerCopy
