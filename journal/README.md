@@ -259,14 +259,14 @@ before the split into subpackages.
 - [A node accepts TLS files that it or its clients cannot use](bugs/tls-accepts-unusable-files.md)
 - [One worker's bad link holds back erasures, and drops healthy shards](bugs/serving-workers-outvote-nodes.md)
 - [In an outage of the bucket, one erasure stops all predictions](bugs/serving-fence-needs-bucket.md)
-- [A short page and error documents hide a directory of a bucket](bugs/s3-short-page-hides-directory.md)
 - [A plug-in's undeclared file changes, and one version gives two scores](bugs/plug-in-undeclared-file-changes-scores.md)
 - [One new machine beside an unmounted archive founds its cluster again](bugs/new-machine-misses-unmounted-archive.md)
 - [A running leader does not notice another writer in its archive](bugs/leader-misses-second-archive-writer.md)
 - [The health raises four false alarms](bugs/health-raises-false-alarms.md)
 - [Ledgers that cannot write are `healthy`](bugs/health-misses-unwritable-ledger.md)
 - [A cut link between two followers is `healthy`, and the leader's node may stop](bugs/health-misses-link-between-followers.md)
-- [Erased data outlives the purge in replicas, dead letters and backups](bugs/erased-data-outlives-purge-elsewhere.md)
+- [gRPC clients never repeat a refusal, and some statuses mislead clients](bugs/grpc-refusals-are-not-retried.md)
+- [Concurrent exports deadlock a gateway, and abandoned receipts stall it](bugs/gateway-exports-deadlock-executor.md)
 - [The correction of a record that is numbered 0 is refused](bugs/ingest-refuses-correction-of-record-0.md)
 - [A paused original's late write of several entries stops its replacement's next start](bugs/identity-late-entries-fork-the-archive.md)
 - [Predictions stop if grantors restart while no leader can commit](bugs/serving-restarted-grantors.md)
@@ -277,6 +277,9 @@ before the split into subpackages.
 - [A restore revives erased users while `archive_pointer_missing` lasts](bugs/restore-misses-archive-without-pointer.md)
 - [After a crash of 48 nodes, predictions return only after 52 s](bugs/serving-cold-start-takes-a-minute.md)
 - [Predictor processes leave their counters in `/dev/shm`](bugs/predictor-counters-stay-in-shared-memory.md)
+- [A dead letter keeps its user's data after the erasure](bugs/dead-letters-keep-erased-data.md)
+- [Erased users outlast `--keep-days` while backups fail](bugs/failing-backups-keep-erased-users.md)
+- [A backup from before a retrain identifies the erased user](bugs/backup-identifies-untrained-erasure.md)
 
 ## Stated limits
 
@@ -901,3 +904,7 @@ No program can decide these cases. Each entry has the argument.
 - [Behind nginx, an ingest without two stores reports a timeout of the gateways](bugs/nginx-ingest-hides-store-loss.md)
 - [After a few short jobs, the status underestimates a slow wave](bugs/status-underestimates-slow-wave.md)
 - [A first import serves a model of few records without a notice](bugs/status-omits-partial-first-training.md)
+- [A power loss in a purge can damage the same page of all three copies](bugs/purge-overwrites-all-copies-at-once.md)
+- [A bucket's replication rule keeps purged records, and its lifecycle rule deletes live ones](bugs/s3-rules-keep-or-delete-objects.md)
+- [No rotation revokes the certificates of workers' predictors](bugs/workers-authority-survives-rotation.md)
+- [A short page and error documents hide a directory of a bucket](bugs/s3-short-page-hides-directory.md)

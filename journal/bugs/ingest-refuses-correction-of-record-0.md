@@ -16,10 +16,21 @@ A request or a file with a correction of the record `0` gets an error that names
 
 [The check for placeholders](ingest-placeholder-record-id-supersedes.md) sees only the request, in which the two meanings of `0` look alike.
 
-## Fix
+## Attempt
 
-None. Accepting `0` again was rejected, because that bug is worse: one correction removes all of a user's records with that placeholder, for good and without an error.
-Counting the stored records with that id would tell the holder of `ingest_token` which records exist, and would miss those that arrive later.
+Accepting `0` again is worse: one correction removes all of a user's records with that placeholder, for good and without an error.
+[A prototype](../experiments/record_0.py) tries three narrower rules with real train jobs. A cell has the records that remain, of those that should.
+
+| The correction is accepted if | A real id | Five placeholders before it | One before it, and four after |
+|---|---|---|---|
+| The request has one `0` | 2 of 2 | 2 of 6 | 2 of 6 |
+| It also has the id `1` | 2 of 2 | 2 of 6 | 2 of 6 |
+| At most one `0` is stored | 2 of 2 | Refused | 2 of 6 |
+
+## Why it remains
+
+At the time of the request, the first and the last column have the same request and the same stored records, so no rule can separate them. Nor can a later one: the original's content is purged, so its redelivery,
+which must be dropped, looks like a new record with the placeholder, which must be kept. Only the sender knows, and `verbatim_ids` is that declaration. The third rule would also tell the holder of `ingest_token` which records exist.
 
 ## Cost
 

@@ -31,7 +31,18 @@ A plug-in reads a file that it does not declare, and the file changes. Its score
 The prototype finds one case of four, and stops a correct plug-in. Trainers share the pin's digests, so that would stop its retraining too. The first and the last row open the same files and pass the same probes, so only a declaration tells them apart.
 
 Watching the files within one process would pass the test below and fix nothing: its replacement, or another predictor, reads the new content and matches the pin. A file that only a later input opens cannot be in any pin beforehand.
-What remains is a sandbox in which undeclared files cannot be opened. That would break each existing plug-in that reads one, so it must be a new option.
+
+## Second attempt
+
+[A Landlock sandbox](../experiments/undeclared_files_sandbox.py) lets the process read only the interpreter, the code and the system's directories. It sees native code and late reads too.
+
+| The file is | The four plug-ins above | The correct one |
+|---|---|---|
+| Elsewhere | Refused | Refused |
+| Beside the code | Two scores | Runs |
+
+So it misses a model that ships in a package, and stops each working plug-in that reads a cache or a credential, which 0.8.0 allows. Libraries must stay readable, and nothing marks a file among them as data.
+A sandbox also leaves the clock, the environment and the network. Whether a program's result depends on a file cannot be decided by running it on other inputs, so A5 stays an assumption.
 
 ## Tests
 

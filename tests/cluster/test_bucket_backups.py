@@ -305,3 +305,17 @@ def test_incremental_backup_in_garage_restores_without_erased_users_and_its_chai
         assert get_json_output("delete-backups", "--bucket", path, "--keep-days=1")["deleted_ids"] == []
         assert get_json_output("delete-backups", "--bucket", path, "--keep-days=1e-6")["deleted_ids"] == [last["id"]]
         assert not any(garage.read_objects().values())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/failing-backups-keep-erased-users.md")
+def test_erased_user_leaves_the_bucket_while_backups_fail(backups):
+    def refuse_download(*arguments, **options):
+        raise UnavailableError("the cluster is down")
+
+    backups.gateway.shard.ingest([create_canary("erased")])
+    backups.create_backup(0)
+    backups.gateway.shard.erase(e2=["erased"])
+    backups.gateway.download_backup_archive = refuse_download
+    with pytest.raises(UnavailableError):
+        backups.create_backup(KEEP_DURATION.days + 1)
+    assert not find_canary_keys(backups.objects, "erased")
