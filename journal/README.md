@@ -276,7 +276,6 @@ before the split into subpackages.
 - [On a slow link, a replaced node's trainers delay its readiness](bugs/store-trainers-delay-catch-up.md)
 - [A restore revives erased users while `archive_pointer_missing` lasts](bugs/restore-misses-archive-without-pointer.md)
 - [After a crash of 48 nodes, predictions return only after 52 s](bugs/serving-cold-start-takes-a-minute.md)
-- [Predictor processes leave their counters in `/dev/shm`](bugs/predictor-counters-stay-in-shared-memory.md)
 - [A dead letter keeps its user's data after the erasure](bugs/dead-letters-keep-erased-data.md)
 - [Erased users outlast `--keep-days` while backups fail](bugs/failing-backups-keep-erased-users.md)
 - [A backup from before a retrain identifies the erased user](bugs/backup-identifies-untrained-erasure.md)
@@ -908,3 +907,4 @@ No program can decide these cases. Each entry has the argument.
 - [A bucket's replication rule keeps purged records, and its lifecycle rule deletes live ones](bugs/s3-rules-keep-or-delete-objects.md)
 - [No rotation revokes the certificates of workers' predictors](bugs/workers-authority-survives-rotation.md)
 - [A short page and error documents hide a directory of a bucket](bugs/s3-short-page-hides-directory.md)
+- [Predictor processes leave their counters in `/dev/shm`](bugs/predictor-counters-stay-in-shared-memory.md)

@@ -6,7 +6,7 @@ Status: fixed.
 
 **How it showed.** With `per_item=true`, the `reason` and `field` of an invalid item name its unknown key. That is an id if a client keys its records by user. Only the sender gets the reply, but may log it.
 
-The same test saw that with two predictor processes, their counters stay in `/dev/shm` after the stop. That is [still open](predictor-counters-stay-in-shared-memory.md).
+The same test saw that with two predictor processes, their counters stay in `/dev/shm` after the stop. That is [another bug](predictor-counters-stay-in-shared-memory.md).
 
 **Cause.** `create_item_error` passes msgspec's message on.
 

@@ -1,6 +1,7 @@
 """What a derived token may read, what an item's result quotes, and what a stopped predictor leaves."""
 
 import hashlib
+import subprocess
 import sys
 from pathlib import Path
 
@@ -15,7 +16,9 @@ from expunge.config import NamedToken
 from expunge.data.records.json_items import create_item_error, create_item_results
 from expunge.errors import ForbiddenError
 from expunge.services.authorization import Authorizer, compute_predictor_digests
+from expunge.services.predictor.metrics import PredictorMetrics
 from tests.support.fake_serving import create_config, start_predictor
+from tests.support.waiting import wait_until
 
 TOKEN = "t" * 32
 
@@ -52,9 +55,6 @@ def test_only_a_misspelled_field_is_quoted(key, is_quoted):
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="only Linux keeps the counters in /dev/shm")
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/predictor-counters-stay-in-shared-memory.md"
-)
 async def test_stopped_predictor_leaves_no_shared_memory_file(tmp_path):
     config = create_config()
     async with start_predictor(tmp_path, replace(config, serving=replace(config.serving, processes_per_node=2))):
@@ -63,3 +63,31 @@ async def test_stopped_predictor_leaves_no_shared_memory_file(tmp_path):
     for path in paths:
         path.unlink()
     assert paths == []
+
+
+def test_successor_of_a_stopped_process_shares_the_counters_of_the_others(tmp_path):
+    first, second = (PredictorMetrics(tmp_path, index, process_count=2) for index in range(2))
+    first.set_values(version=71)
+    second.close()
+    successor = PredictorMetrics(tmp_path, 1, process_count=2)
+    assert b'version{process="0"} 71' in successor.encode_text()
+    first.close()
+    successor.close()
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="only Linux keeps the counters in /dev/shm")
+def test_table_of_a_killed_process_is_removed_at_the_next_start(tmp_path):
+    pattern = f"expunge-*-{hashlib.sha256(bytes(tmp_path)).hexdigest()[:16]}"
+    code = (
+        "import pathlib, sys; from expunge.services.predictor.metrics import PredictorMetrics;"
+        " metrics = PredictorMetrics(pathlib.Path(sys.argv[1]), 0, 2); print(flush=True); input()"
+    )
+    with subprocess.Popen(
+        [sys.executable, "-c", code, tmp_path], stdin=subprocess.PIPE, stdout=subprocess.PIPE
+    ) as child:
+        child.stdout.readline()
+        assert list(Path("/dev/shm").glob(pattern))
+        child.kill()
+    metrics = PredictorMetrics(tmp_path / "other", 0, process_count=2)
+    wait_until(lambda: not list(Path("/dev/shm").glob(pattern)))  # Another test may be removing it.
+    metrics.close()

@@ -5,6 +5,8 @@ its own row of a table in shared memory, and a scrape reports every row under th
 hot path is one addition for each batch of requests.
 """
 
+import contextlib
+import fcntl
 import hashlib
 import mmap
 import os
@@ -44,23 +46,50 @@ ROW_BYTES = 8 * ROW_LENGTH
 RATE_SAMPLE_COUNT = 5
 
 
-def _map_table(node_directory: Path, process_count: int) -> mmap.mmap:
+def _open_locked_table(path: Path) -> int:
+    """Return a descriptor of the file at `path`, with a shared lock that marks it as in use."""
+    while True:
+        descriptor = os.open(path, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o600)
+        fcntl.flock(descriptor, fcntl.LOCK_SH)
+        if os.fstat(descriptor).st_nlink:
+            return descriptor
+        os.close(descriptor)  # Another process has removed it before the lock.
+
+
+def _remove_unused_tables(directory: Path) -> None:
+    """This includes the tables of killed processes, whose locks the kernel has released."""
+    for path in directory.glob(f"{TABLE_FILE_NAME}-{os.geteuid()}-*"):
+        with contextlib.suppress(OSError), open(os.open(path, os.O_RDWR | os.O_NOFOLLOW), "rb") as file:
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            if os.fstat(file.fileno()).st_nlink:
+                path.unlink()
+
+
+@contextlib.contextmanager
+def _map_table(node_directory: Path, process_count: int) -> Iterator[mmap.mmap]:
     """The table is not on a disk, where a write to its page can wait for the writeback of that page."""
     if process_count == 1:
-        return mmap.mmap(-1, ROW_BYTES + PROCESS_BYTES)
+        yield mmap.mmap(-1, ROW_BYTES + PROCESS_BYTES)
+        return
     directory = Path("/dev/shm") if sys.platform == "linux" else node_directory
     directory.mkdir(parents=True, exist_ok=True)
     path = directory / f"{TABLE_FILE_NAME}-{os.geteuid()}-{hashlib.sha256(bytes(node_directory)).hexdigest()[:16]}"
-    with open(os.open(path, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o600), "r+b") as file:
-        file.truncate(process_count * (ROW_BYTES + PROCESS_BYTES))
-        return mmap.mmap(file.fileno(), 0)
+    with open(_open_locked_table(path), "r+b") as file:
+        try:
+            _remove_unused_tables(directory)
+            file.truncate(process_count * (ROW_BYTES + PROCESS_BYTES))
+            yield mmap.mmap(file.fileno(), 0)
+        finally:
+            fcntl.flock(file, fcntl.LOCK_UN)  # The mapping has a duplicate of the descriptor.
+            _remove_unused_tables(directory)
 
 
 class PredictorMetrics(Collector):
     """Writes the row of `process_index`, and reads all rows."""
 
     def __init__(self, node_directory: Path, process_index: int, process_count: int) -> None:
-        memory = memoryview(_map_table(node_directory, process_count))
+        self._resources = contextlib.ExitStack()
+        memory = memoryview(self._resources.enter_context(_map_table(node_directory, process_count)))
         self.score_counts = ScoreCounts(memory[process_count * ROW_BYTES :], process_index)
         table = memory.cast("d")
         self._rows = [table[index * ROW_LENGTH : (index + 1) * ROW_LENGTH] for index in range(process_count)]
@@ -69,6 +98,10 @@ class PredictorMetrics(Collector):
         self._rate_samples = deque([(read_clock(), 0.0)], maxlen=RATE_SAMPLE_COUNT)
         self._registry = CollectorRegistry()
         self._registry.register(self)
+
+    def close(self) -> None:
+        """Remove the table's file unless another process uses it. The memory stays mapped."""
+        self._resources.close()
 
     def set_values(self, **values: float) -> None:
         for name, value in values.items():

@@ -187,6 +187,7 @@ class Predictor:
             await self._stop_grpc_server(0)
             await asyncio.gather(self._rounds.release_lease(), self._poller.release_predictor())
             self._publish_metrics()
+            self._metrics.close()
 
     async def _start_grpc_server(self) -> None:
         from expunge.services.predictor.grpc_server import InferenceService, start_grpc_server
