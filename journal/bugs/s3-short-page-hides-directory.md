@@ -19,7 +19,7 @@ The rule for a directory with keys had the same hole: a short page that ends wit
 
 A listing ends only at a key after the directory, which no error document can imitate. It looks in the parent first, then in the whole prefix, and then writes the end key.
 
-That left the old rules in two cases: the credentials cannot write the end key, or the page has a key that obstore rejects. I held that a fix needed the raw reply from obstore.
+That left the old rules in two cases: the bucket refuses the end key, or the page has a key that obstore rejects. I held that a fix needed the raw reply from obstore.
 It needs only [a signed URL](s3-rules-keep-or-delete-objects.md). In those cases the directory is now listed again with aiohttp, and each reply must be a `ListBucketResult`. The old rules are deleted.
 
 Using that for every listing would remove the end key too. But each distinct query needs its own signer, which takes 20 ms and fetches a role's credentials again.

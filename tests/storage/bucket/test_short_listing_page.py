@@ -97,3 +97,10 @@ async def test_garage_accepts_the_signature_of_each_page(garage, monkeypatch):
     monkeypatch.setattr(obstore, "put", refuse_write)
     assert list_directory(store, "a+b=c&d") == names
     assert len(queries) == 3
+
+
+@pytest.mark.parametrize("status", [400, 403, 507])
+async def test_full_bucket_is_listed_without_the_end_key(mock_s3, status):
+    mock_s3.objects = {"expunge/a/entry": b""}
+    mock_s3.intercept_request = lambda request: (status, "QuotaExceeded") if request.command == "PUT" else None
+    assert await list_directory_async(create_store(mock_s3.config, "", retry_timeout_seconds=0), "a") == ["entry"]

@@ -17,7 +17,7 @@ from expunge.config import S3Config
 from expunge.errors import NotFoundError, UnavailableError
 from expunge.storage.bucket import s3_client
 from expunge.storage.bucket.rules import find_expiration_error, find_replication_error
-from expunge.storage.bucket.s3_client import S3Error, delete_keys, translate_errors, watch_store
+from expunge.storage.bucket.s3_client import QUOTA_STATUSES, S3Error, delete_keys, translate_errors, watch_store
 from expunge.storage.bucket.s3_listing import check_key_order, list_directory_async
 
 logger = logging.getLogger(__name__)
@@ -34,8 +34,6 @@ _DISABLED_TIMEOUT_SECONDS = 86400
 # The client errors after which a PUT was not applied, and a repetition may succeed.
 _TRANSIENT_STATUSES = (HTTPStatus.REQUEST_TIMEOUT, HTTPStatus.TOO_MANY_REQUESTS)
 TRANSIENT_ERROR_CODES = ("RequestTimeout", "OperationAborted")
-# Garage and Ceph answer 403 at a quota. MinIO answers 400, or 507 on full disks.
-_QUOTA_STATUSES = (HTTPStatus.BAD_REQUEST, HTTPStatus.FORBIDDEN, HTTPStatus.INSUFFICIENT_STORAGE)
 # The keys of empty, temporary objects. They sort after every other key of a cluster.
 _PROBE_KEY_PREFIX = "versioning-check-"
 
@@ -60,7 +58,7 @@ async def _write_probe(store: S3Store) -> tuple[str, str | None]:
         with translate_errors():
             return key, (await obstore.put_async(store, key, b""))["version"]
     except S3Error as error:
-        if error.status in _QUOTA_STATUSES:
+        if error.status in QUOTA_STATUSES:
             raise ProbeRefusedError(str(error), error.status, error.error_code) from error
         raise
 
@@ -145,7 +143,7 @@ class Bucket:
         return [key for key in keys if not key.startswith(_PROBE_KEY_PREFIX)]
 
     async def list_keys_without_probe(self) -> list[str]:
-        """For use after ProbeRefusedError. The evidence that the listing is complete is weaker."""
+        """For use after ProbeRefusedError."""
         return await list_directory_async(self._get_root_store(), self._prefix_name)
 
     async def delete(self, keys: Sequence[str]) -> None:

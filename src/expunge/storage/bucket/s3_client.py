@@ -9,6 +9,7 @@ import os
 import re
 from collections.abc import Callable, Iterator, Sequence
 from datetime import timedelta
+from http import HTTPStatus
 from typing import TYPE_CHECKING, Any
 
 import msgspec
@@ -28,6 +29,8 @@ REQUEST_TIMEOUT_SECONDS = 20
 RETRY_TIMEOUT_SECONDS = 20
 INITIAL_BACKOFF_SECONDS = 0.1
 MAX_BACKOFF_SECONDS = 3
+# Garage and Ceph answer 403 at a quota. MinIO answers 400, or 507 on full disks.
+QUOTA_STATUSES = (HTTPStatus.BAD_REQUEST, HTTPStatus.FORBIDDEN, HTTPStatus.INSUFFICIENT_STORAGE)
 _MAX_RETRY_COUNT = 100
 _CONNECT_TIMEOUT_SECONDS = 2
 _MAX_MESSAGE_LENGTH = 1000

@@ -5,7 +5,7 @@ be short, so no reply shows that it is the last. A listing is therefore complete
 the directory: in its parent, or else in the configured prefix. If that has none, an empty object is added at its end,
 which belongs to no cluster and is never deleted.
 
-That may need permission to write, and obstore rejects a page in which another program has a key such as `a//b`. In
+That needs room and permission, and obstore rejects a page in which another program has a key such as `a//b`. In
 these two cases, the directory is listed again with requests whose replies are parsed here (`s3_documents.py`). Each
 distinct query needs a client of its own, so the other cases do not use them.
 
@@ -17,13 +17,12 @@ import itertools
 import math
 from collections.abc import Generator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from http import HTTPStatus
 from typing import TYPE_CHECKING, Literal, NamedTuple
 
 import obstore
 from obstore.store import S3Store
 
-from expunge.storage.bucket.s3_client import S3Error, translate_errors
+from expunge.storage.bucket.s3_client import QUOTA_STATUSES, S3Error, translate_errors
 from expunge.storage.bucket.s3_documents import fetch_document, get_key_prefix
 
 if TYPE_CHECKING:
@@ -112,7 +111,7 @@ def _generate_requests(directory: str, max_count: float) -> Generator[_Request, 
     try:
         keys = yield from _list_until_later_key(directory, max_count)
     except S3Error as error:
-        if error.status != HTTPStatus.FORBIDDEN and _INVALID_KEY_MESSAGE not in str(error):
+        if error.status not in QUOTA_STATUSES and _INVALID_KEY_MESSAGE not in str(error):
             raise
         keys = yield _Request("documents", directory)
     return [key.removeprefix(f"{directory}/") for key in keys if key.startswith(f"{directory}/")]
