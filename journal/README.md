@@ -908,3 +908,5 @@ No program can decide these cases. Each entry has the argument.
 - [No rotation revokes the certificates of workers' predictors](bugs/workers-authority-survives-rotation.md)
 - [A short page and error documents hide a directory of a bucket](bugs/s3-short-page-hides-directory.md)
 - [Predictor processes leave their counters in `/dev/shm`](bugs/predictor-counters-stay-in-shared-memory.md)
+- [No flag imports a user's export that has both a verbatim id and an old correction](bugs/import-verbatim-flag-hides-user-export.md)
+- [A header name that is not UTF-8 ends the consumer at every start](bugs/kafka-header-name-stops-consumer.md)

@@ -1,5 +1,6 @@
 """The Kafka client that writes the dead letters. Every method blocks."""
 
+import contextlib
 from collections.abc import Sequence
 from functools import partial
 from typing import cast
@@ -73,6 +74,8 @@ def _create_headers(source: Message | UnreadableRange, result: ItemResult, conte
         "expunge-timestamp": None if isinstance(source, UnreadableRange) else source.timestamp()[1],
         "expunge-content-omitted": "true" if content is None else None,
     }
-    original_headers = [] if content is None else cast(_Headers, content.headers() or [])
+    original_headers: _Headers = []
+    with contextlib.suppress(SystemError, UnicodeDecodeError):  # The library cannot return a name that is not UTF-8.
+        original_headers = [] if content is None else cast(_Headers, content.headers() or [])
     headers = [item for item in original_headers if item[0] not in fields]
     return [*headers, *((name, str(value)) for name, value in fields.items() if value is not None)]

@@ -124,7 +124,7 @@ def test_export_that_was_edited_to_correct_one_of_several_placeholders_is_refuse
 def test_single_row_of_an_export_with_a_new_revision_is_checked(tmp_path, suffix, stored_revision, row, field):
     source_path = write_file(tmp_path / "a.csv", f"{CORRECTION_HEADER}{row},{stored_revision}\n")
     write_user_records(read_file(source_path, verbatim_ids=True), path := tmp_path / f"export{suffix}", suffix)
-    assert list_rejections(path) == []
+    assert list_rejections(path) == list_rejections(path, verbatim_ids=True) == []
     text, count = re.subn(rf'("revision": ?|,"?){stored_revision}\b', r"\g<1>71", path.read_text(), count=1)
     assert count == 1
     assert list_rejections(write_file(path, text)) == [field]

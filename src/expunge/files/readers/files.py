@@ -223,9 +223,9 @@ def _validate_block(
         block.columns["labels"] = [pa.nulls(len(block.positions), pa.large_string())]
     table = _convert_columns(block, get_record_schema(ensemble), mapping, labels, file_checks, scans, errors)
     checked_fields = [] if mapping.verbatim_ids or checks.is_export else list(ID_FIELDS)
-    if checked_fields and is_user_export(block, table):
+    if not checks.is_export and is_user_export(block, table):
         # Any input can have a file or block of one user, so its user id is still compared with the others.
-        checks, checked_fields = checks._replace(is_export=True), ["user_id"]
+        checks, checked_fields = checks._replace(is_export=True), [] if mapping.verbatim_ids else ["user_id"]
     elif checked_fields and checks.is_ingest and is_string_column(table["user_id"]):
         errors |= dict.fromkeys(find_deleted_authors(table["user_id"]), ("user_id", DELETED_AUTHOR_REASON))
     checks = checks._replace(keeps_corrections=checks.is_export and has_stored_revisions(stored_revisions, table))
