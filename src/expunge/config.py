@@ -24,6 +24,8 @@ FIRST_QUORUM_GENERATION = 1
 MAX_LABEL_COUNT = 64
 LABEL_NAME_PATTERN = r"\A[A-Za-z0-9][A-Za-z0-9_-]{0,62}\Z"
 
+MAX_EXTRA_FEATURE_COUNT = 1024
+
 Aggregation = Literal[
     "mean_logit", "mean_probability", "majority_vote", "confidence_weighted", "count_weighted", "mean_weights"
 ]
@@ -117,7 +119,7 @@ class EnsembleConfig(SpecificationSection, frozen=True):
     default_label_name: str | None = None
     # Above 0, records and predictions may carry `features`, a vector of this length, beside `text`. It needs
     # `label_names`.
-    extra_feature_count: Annotated[int, Meta(ge=0, le=1024)] = 0
+    extra_feature_count: Annotated[int, Meta(ge=0, le=MAX_EXTRA_FEATURE_COUNT)] = 0
 
     def __post_init__(self) -> None:
         super().__post_init__()

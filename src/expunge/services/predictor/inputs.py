@@ -7,12 +7,11 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from expunge.api import MAX_PREDICT_INPUTS, MAX_TEXT_BYTES
+from expunge.config import MAX_EXTRA_FEATURE_COUNT
 from expunge.errors import InvalidInputError, UnavailableError
 from expunge.models.base import Inputs, TextsWithFeatures, pack_texts
 
 MAX_VERSION = 2**53 - 1
-# The upper limit of the setting `extra_feature_count`.
-MAX_EXTRA_FEATURE_COUNT = 1024
 
 
 class TextWithFeatures(str):
