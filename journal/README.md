@@ -255,8 +255,6 @@ before the split into subpackages.
 - [An outage of the archive that begins during a replacement leaves two members](bugs/archive-outage-interrupts-replacement.md)
 - [Repeated pauses during an outage of the archive shorten leases](bugs/serving-pauses-in-outage.md)
 - [One input can restart a plug-in on every predictor](bugs/serving-fatal-input-restarts-plug-in.md)
-- [An authority expires without a warning, and a new certificate warns at once](bugs/tls-misjudges-expiry.md)
-- [A node accepts TLS files that it or its clients cannot use](bugs/tls-accepts-unusable-files.md)
 - [One worker's bad link holds back erasures, and drops healthy shards](bugs/serving-workers-outvote-nodes.md)
 - [In an outage of the bucket, one erasure stops all predictions](bugs/serving-fence-needs-bucket.md)
 - [A plug-in's undeclared file changes, and one version gives two scores](bugs/plug-in-undeclared-file-changes-scores.md)
@@ -910,3 +908,6 @@ No program can decide these cases. Each entry has the argument.
 - [Predictor processes leave their counters in `/dev/shm`](bugs/predictor-counters-stay-in-shared-memory.md)
 - [No flag imports a user's export that has both a verbatim id and an old correction](bugs/import-verbatim-flag-hides-user-export.md)
 - [A header name that is not UTF-8 ends the consumer at every start](bugs/kafka-header-name-stops-consumer.md)
+- [A node accepts TLS files that it or its clients cannot use](bugs/tls-accepts-unusable-files.md)
+- [An authority expires without a warning, and a new certificate warns at once](bugs/tls-misjudges-expiry.md)
+- [A test counted a ping that followed a handshake's timeout](bugs/tests-ping-after-handshake-timeout.md)

@@ -1,6 +1,6 @@
 # A node accepts TLS files that it or its clients cannot use
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -15,15 +15,24 @@ The independent, model-run test of guards and alarms.
 
 ## Cause
 
-`load_identity` passes no `password`, so OpenSSL prompts on standard input. It checks only that the key matches, and with another library than gRPC's. The supervisor passes on only the last valid secrets.
+Four places read the files, each with its own check. None passed a `password`, so OpenSSL prompted on standard input. The strictest checked only that the key matched,
+and with another library than gRPC's. The supervisor passed on only the last valid secrets.
 
-## Proposed fix
+## Fix
 
-Pass a `password` callback that raises. Before using new files, do a handshake in memory against `ca_file` and the node's host, and refuse those key types if gRPC is on. Pass on the last valid TLS files.
+`transport/tls_identity.py` reads the certificate, the key and the authorities once, as one value, for HTTP, RPC, gRPC and etcd. It accepts the value only after a handshake in memory
+with the node's own `ca_file` and `host`, which is what each peer will do. So an expired or not yet valid certificate, and a `ca_file` without the node's authority, are refused too.
+A refused value is tried again each second, so files can still arrive in any order. The supervisor passes the last valid content to each new process.
 
-No fix was attempted, for lack of time. The fourth has no test.
+Rejected: letting the supervisor copy valid files into the data directory. That puts the key on a second disk. `ssl` loads keys only from paths, so they go through a memory file.
+
+The first version broke every worker without predictors, which had empty files for its certificate and key. Such a worker now makes a certificate that nobody uses.
 
 ## Tests
 
-- `tests/transport/test_certificate_checks.py::test_encrypted_key_is_refused_without_a_prompt`
-- `tests/services/test_unusable_certificates.py::test_new_connections_succeed_after_an_unusable_renewal`
+- `tests/transport/test_certificate_checks.py` and `tests/services/test_unusable_certificates.py`. The cases of the passphrase, the host and gRPC's key were expected failures.
+- `tests/deploy/test_certificate_renewal.py` installed an expired certificate to get `certificate_expired`. It now requires the refusal and a restart with the last valid files, and then lets a certificate expire.
+
+## Cost
+
+A node no longer starts with files that its peers would refuse. A new `ca_file` waits while the certificate or the key is invalid.

@@ -1,6 +1,6 @@
 # An authority expires without a warning, and a new certificate warns at once
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -12,15 +12,19 @@ When a root or an intermediate expired, every new connection failed, and the hea
 
 ## Cause
 
-`load_identity` reads only the first certificate. Generated certificates start in 2000, which defeats the rule of a quarter of the lifetime.
+`load_identity` read only the first certificate. Generated certificates start in 2000, which defeated the rule of a quarter of the lifetime.
 
-## Proposed fix
+## Fix
 
-Use the earliest end in the chain up to its root. Backdate a certificate with a lifetime by one day only.
+The health and the gauge use the certificate that ends first on the best path to a root, so a root that was renewed with the same key ends the warning.
 
-No fix was attempted, for lack of time.
+The report proposed to backdate a generated certificate by one day only. A machine whose clock is further behind would then refuse its peers, and A3 promises that offsets do not matter.
+So the start stays in 2000, and the time of issue goes into the extension `PrivateKeyUsagePeriod`, which no peer checks.
 
 ## Tests
 
-- `tests/transport/test_certificate_checks.py::test_expiry_of_the_authority_counts_if_it_precedes_that_of_the_certificate`
-- `tests/transport/test_certificate_checks.py::test_new_certificate_of_28_days_is_not_expiring`
+- `tests/transport/test_certificate_checks.py`. Its two tests of the expiry were expected failures.
+
+## Cost
+
+`cryptography` 45 or later. A certificate that 0.8.0 generated still warns 30 days before its end.

@@ -12,7 +12,7 @@ import uvloop
 
 from expunge.config import TlsConfig
 from expunge.errors import UnavailableError
-from expunge.transport import tls as tls_module
+from expunge.transport import tls_identity as tls_module
 from expunge.transport.certificates import CertificateAuthority
 from expunge.transport.rpc import Ping, RpcPool, RpcServer
 

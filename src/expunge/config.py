@@ -533,6 +533,8 @@ class ProcessSettings(Struct, frozen=True, kw_only=True):
     config: Config
     # As of the start of the process. `transport.secrets_file.get_secrets` returns the current tokens.
     secrets: Secrets
+    # The last valid content of the files of `tls` and `etcd_tls` at the start of the process.
+    credentials: tuple[tuple[bytes, bytes, bytes], ...] = ()
     # The `version` of the model in this machine's build.
     model_version: str = ""
     # The first check that the plug-in failed when this machine started, if any.

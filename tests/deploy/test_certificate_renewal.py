@@ -1,12 +1,15 @@
 """The steps of docs/operating/renew-certificates.md, on running nodes."""
 
 import ssl
+import time
 import urllib.error
 from contextlib import ExitStack
-from datetime import timedelta
+from datetime import datetime, timedelta
+from unittest import mock
 
 import pytest
 
+from expunge.transport import certificates
 from expunge.transport.certificates import CertificateAuthority
 from tests.support.machines import MachineCluster
 from tests.support.waiting import WAIT_SECONDS, wait_until
@@ -20,8 +23,10 @@ def list_problem_codes(client):
 def test_authority_and_certificates_change_without_a_restart(tmp_path):
     authority = CertificateAuthority("another authority")
 
-    def install_certificate(name, lifetime):
-        credentials = authority.issue_credentials(name, ["127.0.0.1"], lifetime)
+    def install_certificate(name, remaining_lifetime):
+        age = timedelta(days=100)
+        with mock.patch.object(certificates, "datetime", mock.Mock(now=lambda zone: datetime.now(zone) - age)):
+            credentials = authority.issue_credentials(name, ["127.0.0.1"], age + remaining_lifetime)
         (tmp_path / name / "etc/tls/certificate.pem").write_bytes(credentials.certificate)
         (tmp_path / name / "etc/tls/key.pem").write_bytes(credentials.key)
 
@@ -57,7 +62,21 @@ def test_authority_and_certificates_change_without_a_restart(tmp_path):
         install_certificate("b", timedelta(days=100))
         wait_until(lambda: "certificate_expiring" not in list_problem_codes(client))
         install_certificate("c", timedelta(seconds=-1))
-        wait_until(lambda: "certificate_expired" in list_problem_codes(client))
+        wait_until(lambda: "secrets_invalid" in list_problem_codes(client))
+        # Also a process that starts now has the last valid certificate.
+        (predictor,) = cluster.list_processes("predictor", ["c"])
+        predictor.kill()
+        predictor.wait(WAIT_SECONDS)
+        wait_until(lambda: is_trusted(cluster.get_url("c", "predictor")))
+
+        def has_expired():
+            """A node that reads the files only after the expiry refuses them, so it gets new ones."""
+            if "secrets_invalid" in (codes := list_problem_codes(client)):
+                install_certificate("c", timedelta(seconds=5))
+                time.sleep(5)
+            return "certificate_expired" in codes
+
+        wait_until(has_expired)
         cluster.tls_context = old_context
         with pytest.raises(urllib.error.URLError, match="CERTIFICATE_VERIFY_FAILED"):
             cluster.send_request(f"{cluster.get_url('a')}/health/live")

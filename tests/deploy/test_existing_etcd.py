@@ -114,7 +114,7 @@ async def test_connection_takes_renewed_credentials(etcd):
     certificate_file.write_bytes(certificate)
     key_file.write_bytes(key)
     tls = TlsConfig(str(certificate_file), str(key_file), str(ca_file))
-    connection = EtcdConnection(lambda: [etcd.url], watch_credentials(tls).get_value)
+    connection = EtcdConnection(lambda: [etcd.url], watch_credentials(tls))
     with pytest.raises(UnavailableError):
         await connection.probe_member(etcd.url, 2)
     etcd.write_credentials("expunge")

@@ -18,7 +18,7 @@ from expunge.api import MAX_TEXT_BYTES
 from expunge.config import ClusterConfig, EnsembleConfig, ServingConfig, TlsConfig
 from expunge.services.predictor.connections import HttpLimits
 from expunge.transport.certificates import CertificateAuthority
-from expunge.transport.tls import get_client_context
+from expunge.transport.tls_identity import get_client_context
 from tests.support.fake_serving import create_config, encode_request, read_response, start_predictor
 
 BODY = json.dumps({"texts": ["free money"]}).encode()

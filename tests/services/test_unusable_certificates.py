@@ -6,9 +6,10 @@ import subprocess
 import grpc
 import pytest
 
-from expunge.config import TlsConfig
+from expunge.config import ClusterConfig, Config, ServingConfig, TlsConfig
 from expunge.services.predictor.grpc_server import SERVICE_PATH
 from expunge.transport import watched_files
+from expunge.transport.tls_identity import start_watching_identities
 from tests.services.test_predictor_grpc import start_grpc_predictor
 from tests.support.waiting import WAIT_SECONDS
 
@@ -31,12 +32,12 @@ async def call_liveness_method(address, ca_path):
         return await channel.unary_unary(SERVICE_PATH + "ServerLive")(b"", timeout=WAIT_SECONDS).code()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/tls-accepts-unusable-files.md")
 @pytest.mark.parametrize(("curve", "host"), [("P-256", "127.0.0.2"), ("P-521", "127.0.0.1")])
 async def test_new_connections_succeed_after_an_unusable_renewal(tmp_path, monkeypatch, curve, host):
     monkeypatch.setattr(watched_files, "CHECK_INTERVAL_SECONDS", 0)
     subprocess.run(["sh", "-ec", ISSUE_SCRIPT, curve, host], cwd=tmp_path, check=True, capture_output=True)
     tls = TlsConfig(*(str(tmp_path / name) for name in ("node.pem", "node.key", "ca.pem")))
+    start_watching_identities(Config(cluster=ClusterConfig(tls=tls), serving=ServingConfig(grpc=True)), ["127.0.0.1"])
     async with start_grpc_predictor(tmp_path, tls=tls) as (_, address):
         for suffix in ("pem", "key"):
             shutil.copy(tmp_path / f"renewed.{suffix}", tmp_path / f"node.{suffix}")

@@ -3,14 +3,15 @@
 import asyncio
 import ssl
 import subprocess
+from datetime import timedelta
 
 import pytest
 
-from expunge.config import TlsConfig
+from expunge.cluster.credentials import write_certificates
+from expunge.config import NodeConfig, TlsConfig
 from expunge.errors import UnavailableError
 from expunge.transport import rpc
-from expunge.transport.certificates import CertificateAuthority
-from expunge.transport.tls import create_server_context, get_client_context
+from expunge.transport.tls_identity import create_server_context, get_client_context
 
 CERTIFICATE_SCRIPT = """
 openssl req -x509 -newkey rsa:2048 -nodes -keyout ca.key -out ca.pem -subj /CN=authority -days 1
@@ -47,11 +48,11 @@ def test_authority_without_a_key_usage_is_accepted_under_strict_defaults(tmp_pat
 
 async def test_client_dials_once_while_a_busy_server_delays_the_handshake(tmp_path, monkeypatch):
     monkeypatch.setattr(rpc, "_MAX_SILENCE_SECONDS", 0)
-    ca_path = tmp_path / "ca.pem"
-    ca_path.write_bytes(CertificateAuthority("secret").certificate)
+    (directory,) = write_certificates(tmp_path, [NodeConfig("node")], timedelta(days=1))
+    tls = TlsConfig(*(str(directory / name) for name in ("certificate.pem", "key.pem", "ca.pem")))
     writers = []
     server = await asyncio.start_server(lambda reader, writer: writers.append(writer), "127.0.0.1")
-    async with server, rpc.RpcPool("token", TlsConfig("", "", str(ca_path))) as pool:
+    async with server, rpc.RpcPool("token", tls) as pool:
         for _ in range(3):
             with pytest.raises(UnavailableError, match="did not answer"):
                 await pool.call("127.0.0.1", server.sockets[0].getsockname()[1], rpc.Ping(), 0.5)

@@ -3,7 +3,7 @@
 import pytest
 
 from expunge.transport import watched_files
-from expunge.transport.tls import Identity
+from expunge.transport.tls_identity import Identity
 from expunge.transport.watched_files import WatchedFiles
 
 DAY = 86400
@@ -27,4 +27,7 @@ def test_last_valid_value_stays_until_the_file_is_valid_again(tmp_path, monkeypa
     [(825, 31, False), (825, 29, True), (1, 0.3, False), (1, 0.2, True), (1, -1, True)],
 )
 def test_warning_fits_the_lifetime(lifetime_days, remaining_days, expected):
-    assert Identity(None, 0, lifetime_days * DAY).is_expiring((lifetime_days - remaining_days) * DAY) == expected
+    assert (
+        Identity(None, 0, lifetime_days * DAY, None, None).is_expiring((lifetime_days - remaining_days) * DAY)
+        == expected
+    )

@@ -21,6 +21,7 @@ from expunge.cluster.launcher import ForkedProcess, Launcher
 from expunge.cluster.ports import list_services
 from expunge.config import Config, ProcessSettings, TrainingSpecification
 from expunge.transport.secrets_file import get_secrets
+from expunge.transport.tls_identity import list_credentials
 
 logger = logging.getLogger(__name__)
 
@@ -149,8 +150,9 @@ class SupervisedRole(SupervisedProcess):
         entry_point = "expunge.cluster.role_process:run_supervised_role"
         launch = Launch(entry_point, self.name, self._group_id)
         self._port_reports.clear()
-        # The file may be invalid by now, and the new process then needs its last valid content.
-        settings = msgspec.structs.replace(self.settings, secrets=get_secrets(self.settings))
+        # The files may be invalid by now, and the new process then needs their last valid content.
+        credentials = list_credentials(self.settings.config.cluster)
+        settings = msgspec.structs.replace(self.settings, secrets=get_secrets(self.settings), credentials=credentials)
         with self._open_log() as log_file:
             self._process = process = await self._launcher.start_process(
                 launch, msgspec.json.encode(settings), log_file.fileno()

@@ -34,6 +34,8 @@ from expunge.errors import ExpungeError
 from expunge.services.peer_storage import check_peer_archive, check_peer_object_store
 from expunge.services.process_group import ProcessGroup
 from expunge.transport.listener import format_address
+from expunge.transport.tls_identity import start_watching_identities, watch_identities
+from expunge.transport.watched_files import follow_files
 
 if TYPE_CHECKING:
     from expunge.cluster.etcd.member import ManagedEtcd
@@ -77,6 +79,7 @@ class Supervisor:
                 await servers.enter_async_context(server)
             await servers.enter_async_context(self._bucket_confirmer)
             jobs = [self._bucket_confirmer.repeat_checks(), self._rotate_logs(), self._follow_secrets()]
+            jobs.append(follow_files(*watch_identities(self._deployment.config.cluster)))
             if self._deployment.node_name is not None:
                 jobs.append(self._synchronizer.follow_peers())
             sqlite_path = self._deployment.get_sqlite_path()
@@ -252,6 +255,8 @@ def run_deployment(deployment: Deployment, on_ready: Callable[[ClusterDescriptio
     # A supervisor that was killed leaves its description behind.
     (deployment.data_directory / DESCRIPTION_FILE_NAME).unlink(missing_ok=True)
     check_directory_identity(deployment)
+    nodes = [deployment.get_own_node()] if deployment.node_name else deployment.config.cluster.nodes
+    start_watching_identities(deployment.config, {node.host for node in nodes})
     is_new_directory = read_stored_cluster(deployment.data_directory) is None
     soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     open_file_limit = MAX_OPEN_FILES if hard_limit == resource.RLIM_INFINITY else min(MAX_OPEN_FILES, hard_limit)

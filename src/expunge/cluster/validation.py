@@ -3,7 +3,6 @@
 import errno
 import itertools
 import socket
-import ssl
 import time
 from collections.abc import Sequence
 from typing import get_args
@@ -24,6 +23,7 @@ from expunge.config import (
     TlsConfig,
 )
 from expunge.errors import InvalidInputError, UnavailableError
+from expunge.transport.tls_identity import load_identity
 
 
 def _parse_url(url: str, setting_name: str) -> SplitResult:
@@ -159,6 +159,6 @@ def _is_loopback(host: str) -> bool:
 
 def _check_tls_files(section: str, tls: TlsConfig) -> None:
     try:
-        ssl.create_default_context(cafile=tls.ca_file).load_cert_chain(tls.certificate_file, tls.key_file)
-    except OSError as error:
+        load_identity(tls)
+    except (OSError, ValueError) as error:
         raise InvalidInputError(f"[cluster.{section}]: cannot load {tls}: {error}") from error

@@ -35,6 +35,7 @@ from expunge.services.identity import create_identity
 from expunge.services.worker.protocol import Enrollment
 from expunge.services.worker.server import FetchEnrollment, WorkerServices, write_predictor_credentials
 from expunge.training.compilation import compile_kernels
+from expunge.transport.certificates import CertificateAuthority
 
 logger = logging.getLogger(__name__)
 
@@ -46,6 +47,9 @@ def create_worker_settings(enrollment: Enrollment, directory: Path, host: str, p
     config = enrollment.config
     if enrollment.ca_certificate:
         tls = TlsConfig(*(str(directory / name) for name in ("predictor.pem", "predictor.pem", "ca.pem")))
+        if not enrollment.predictor_certificate:  # The files load together, so a worker without predictors needs one.
+            _, certificate, key = CertificateAuthority(token_hex()).issue_credentials("unused", ["unused.invalid"])
+            enrollment = replace(enrollment, predictor_certificate=certificate.decode(), predictor_key=key.decode())
         write_predictor_credentials(tls.certificate_file, enrollment)
         write_private_file(Path(tls.ca_file), enrollment.ca_certificate.encode())
         config = replace(config, cluster=replace(config.cluster, tls=tls))

@@ -22,8 +22,11 @@ import uvloop
 
 from expunge.config import ProcessSettings
 from expunge.models.bases import get_base_store, use_base_store
+from expunge.protocol import WORKER_NAME_PREFIX
 from expunge.services.core_dumps import disable_core_dumps
-from expunge.transport.secrets_file import follow_secrets, watch_secrets
+from expunge.transport.secrets_file import watch_secrets
+from expunge.transport.tls_identity import start_watching_identities, watch_identities
+from expunge.transport.watched_files import follow_files
 
 logger = logging.getLogger("expunge.services.main")
 
@@ -66,7 +69,10 @@ async def _serve_until_terminated(settings: ProcessSettings, service: Service | 
     stop = asyncio.Event()
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stop.set)
     logger.info("starting")
-    reloads = asyncio.create_task(follow_secrets(watch_secrets(settings)))
+    # A worker's certificate is not of the authorities that it trusts.
+    hosts = [] if settings.node.name.startswith(WORKER_NAME_PREFIX) else [settings.node.host]
+    start_watching_identities(settings.config, hosts, settings.credentials)
+    reloads = asyncio.create_task(follow_files(watch_secrets(settings), *watch_identities(settings.config.cluster)))
     await service(settings, stop)
     reloads.cancel()
 

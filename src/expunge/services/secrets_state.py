@@ -6,7 +6,7 @@ from expunge.formats import Message
 from expunge.protocol import Request
 from expunge.storage.bucket.credentials import watch_bucket_files
 from expunge.transport.secrets_file import watch_secrets
-from expunge.transport.tls import watch_authorities, watch_identity
+from expunge.transport.tls_identity import watch_identities
 
 STATE_TIMEOUT_SECONDS = 3
 
@@ -29,10 +29,8 @@ class GetSecretsState(Request[SecretsState], frozen=True):
 def find_reload_error(settings: ProcessSettings) -> str:
     """Return why the node keeps the previous content of some files, or an empty string."""
     cluster = settings.config.cluster
-    errors = [watch_secrets(settings).get_error()]
+    errors = [watch_secrets(settings).get_error(), *(identity.get_error() for identity in watch_identities(cluster))]
     try:
-        for tls in filter(None, (cluster.tls, cluster.etcd_tls)):
-            errors += [watch_identity(tls).get_error(), watch_authorities(tls.ca_file).get_error()]
         for bucket in (cluster.s3, cluster.ledger_archive):
             if isinstance(bucket, S3Config):
                 errors.append(watch_bucket_files(bucket).get_error())

@@ -56,10 +56,13 @@ class CertificateAuthority:
         """Return a new key and a certificate that identifies `hosts`, as a server and as a client."""
         key = ec.generate_private_key(ec.SECP256R1())
         usages = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
+        now = datetime.now(UTC)
         certificate = self._sign_certificate(
             x509.CertificateBuilder()
             .subject_name(x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, name)]))
-            .not_valid_after(datetime.now(UTC) + lifetime if lifetime else _AUTHORITY_VALID_UNTIL)
+            .not_valid_after(now + lifetime if lifetime else _AUTHORITY_VALID_UNTIL)
+            # No peer checks this period. The warning of the expiry takes the lifetime from it.
+            .add_extension(x509.PrivateKeyUsagePeriod(now, None), critical=False)
             .add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
             .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
             .add_extension(x509.SubjectAlternativeName(map(_create_general_name, hosts)), critical=False),

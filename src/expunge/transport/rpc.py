@@ -36,7 +36,7 @@ from expunge.transport.frames import MAX_BODY_BYTES, Body, FrameProtocol, encode
 from expunge.transport.listener import Listener
 from expunge.transport.peer_table import Address, PeerState, PeerTable, get_address
 from expunge.transport.quorum import gather_replies
-from expunge.transport.tls import create_server_context, get_client_context
+from expunge.transport.tls_identity import create_server_context, get_client_context
 
 logger = logging.getLogger(__name__)
 

@@ -1,6 +1,5 @@
 """The secrets file, from which every process reloads its tokens (journal/decisions/secret-reload.md)."""
 
-import asyncio
 import hashlib
 from collections.abc import Callable, Mapping
 from pathlib import Path
@@ -11,7 +10,7 @@ import msgspec
 from expunge.config import ProcessSettings, Scope, Secrets
 from expunge.protocol import Request
 from expunge.transport.rpc import Handler, RpcPool, RpcServer
-from expunge.transport.watched_files import CHECK_INTERVAL_SECONDS, WatchedFiles
+from expunge.transport.watched_files import WatchedFiles
 
 MIN_TOKEN_LENGTH = 16
 # The field of Secrets for each scope.
@@ -86,13 +85,6 @@ def watch_secrets(settings: ProcessSettings) -> WatchedFiles[Secrets]:
 def get_secrets(settings: ProcessSettings) -> Secrets:
     """Return the current secrets. `settings.secrets` has those of the start of the process."""
     return watch_secrets(settings).get_value()
-
-
-async def follow_secrets(secrets: WatchedFiles[Secrets]) -> None:
-    """Load each content even while no token is needed, since the file may be invalid by the time one is."""
-    while True:
-        await asyncio.sleep(CHECK_INTERVAL_SECONDS)
-        secrets.get_value()
 
 
 def watch_internal_token(secrets: WatchedFiles[Secrets]) -> Callable[[], str]:

@@ -1,11 +1,12 @@
 """A value that is loaded from files, and loaded again when they change."""
 
+import asyncio
 import contextlib
 import logging
 import os
 import time
 from collections.abc import Callable, Sequence
-from typing import Generic, TypeVar
+from typing import Any, Generic, TypeVar
 
 from expunge.errors import InvalidInputError
 
@@ -71,3 +72,11 @@ class WatchedFiles(Generic[Value]):
     def _read_versions(self) -> list[tuple[int, int, int]]:
         """A change of the owner or the mode counts, because it can make a file readable."""
         return [(status.st_ino, status.st_ctime_ns, status.st_size) for status in map(os.stat, self._paths)]
+
+
+async def follow_files(*watched: WatchedFiles[Any]) -> None:
+    """Load each content even while it is not needed, since the files may be invalid by the time it is."""
+    while True:
+        await asyncio.sleep(CHECK_INTERVAL_SECONDS)
+        for files in watched:
+            files.get_value()

@@ -38,7 +38,7 @@ from expunge.services.gateway.backups import read_backup_time
 from expunge.services.gateway.machine_metrics import MachineMetrics
 from expunge.services.leader_client import LeaderClient
 from expunge.storage.ledger.client import Ledger
-from expunge.transport.tls import watch_identity
+from expunge.transport.tls_identity import watch_identity
 
 # Longer than a takeover, so that a change of leader does not fail a scrape.
 STATUS_TIMEOUT_SECONDS = 4

@@ -20,7 +20,7 @@ from expunge.services.gateway.monitoring import MonitoringRoutes
 from expunge.services.gateway.routes import CoreRoutes
 from expunge.transport.listener import Listener
 from expunge.transport.secrets_file import watch_secrets
-from expunge.transport.tls import create_server_context
+from expunge.transport.tls_identity import create_server_context
 
 DRAIN_TIMEOUT_SECONDS = 2
 ABORT_TIMEOUT_SECONDS = 0.5

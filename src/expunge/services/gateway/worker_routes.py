@@ -30,7 +30,7 @@ from expunge.services.worker.protocol import (
 )
 from expunge.transport.certificates import CertificateAuthority
 from expunge.transport.secrets_file import get_secrets
-from expunge.transport.tls import watch_authorities
+from expunge.transport.tls_identity import watch_identity
 
 MAX_BODY_BYTES = 4096
 CATALOG_TIMEOUT_SECONDS = 2
@@ -98,7 +98,7 @@ class WorkerRoutes:
             training_keys=derive_training_keys(self._context.tombstone_key) if body.has_trainers else {},
         )
         if tls := settings.config.cluster.tls:
-            enrollment = replace(enrollment, ca_certificate=watch_authorities(tls.ca_file).get_value().certificates)
+            enrollment = replace(enrollment, ca_certificate=watch_identity(tls).get_value().authorities.certificates)
             if body.predictor_host:
                 enrollment = self._add_predictor_credentials(enrollment, request, body.predictor_host)
         return create_json_response(enrollment)

@@ -10,7 +10,6 @@ import os
 import socket
 from collections.abc import Awaitable, Callable
 from functools import partial
-from pathlib import Path
 from typing import Any, NamedTuple
 
 import grpc
@@ -32,8 +31,7 @@ from expunge.services.predictor.model_status import (
 )
 from expunge.services.predictor.open_inference import describe_server
 from expunge.transport.listener import HANDSHAKE_TIMEOUT_SECONDS, format_address
-from expunge.transport.tls import load_identity
-from expunge.transport.watched_files import WatchedFiles
+from expunge.transport.tls_identity import watch_identity
 
 SERVICE_PATH = f"/{PACKAGE_NAME}.GRPCInferenceService/"
 MIN_PING_INTERVAL_MILLISECONDS = 5000
@@ -199,19 +197,14 @@ class InferenceService(grpc.GenericRpcHandler):  # type: ignore[misc]
 
 
 def _create_credentials(tls: TlsConfig) -> grpc.ServerCredentials:
-    """Each handshake uses the current content of the files."""
-
-    def load_key_pair() -> tuple[bytes, bytes]:
-        key_pair = Path(tls.key_file).read_bytes(), Path(tls.certificate_file).read_bytes()
-        load_identity(tls)  # It raises between the replacements of the two files.
-        return key_pair
-
-    files = WatchedFiles((tls.certificate_file, tls.key_file), load_key_pair)
-    used_key_pair = files.get_value()
+    """Each handshake uses the last valid content of the files."""
+    identity = watch_identity(tls)
+    get_key_pair = identity.derive_value(lambda value: (value.credentials.key, value.credentials.certificate))
+    used_key_pair = get_key_pair()
 
     def fetch_changed_configuration() -> grpc.ServerCertificateConfiguration | None:
         nonlocal used_key_pair
-        if (key_pair := files.get_value()) is used_key_pair:
+        if (key_pair := get_key_pair()) is used_key_pair:
             return None
         used_key_pair = key_pair
         return grpc.ssl_server_certificate_configuration([key_pair])

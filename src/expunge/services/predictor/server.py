@@ -45,7 +45,7 @@ from expunge.storage.quorum_view import open_quorum_view
 from expunge.transport.listener import Listener
 from expunge.transport.rpc import RpcPool
 from expunge.transport.secrets_file import create_internal_pool, watch_secrets
-from expunge.transport.tls import create_server_context
+from expunge.transport.tls_identity import create_server_context
 
 MAX_CONNECTION_COUNT = 16384
 MIN_CONNECTION_COUNT = 128

@@ -60,7 +60,7 @@ from expunge.storage.objects.restore_files import delete_restore_files, write_re
 from expunge.storage.quorum_view import open_quorum_view
 from expunge.transport.rpc import Handler, RpcPool
 from expunge.transport.secrets_file import create_internal_pool, create_internal_server
-from expunge.transport.tls import find_near_expiry
+from expunge.transport.tls_identity import find_near_expiry
 
 logger = logging.getLogger(__name__)
 
@@ -316,7 +316,7 @@ class Store:
             known_term=known_view.leader_term,
             known_round=known_view.round,
             disk_bytes_per_second=self._directory.disk.scheduler.controller.estimate_disk_speed(),
-            certificate_expiry_time=find_near_expiry(config.cluster.tls, config.cluster.etcd_tls),
+            certificate_expiry_time=find_near_expiry(config.cluster),
             reload_error=find_reload_error(self._settings),
             oldest_unwritten_seconds=self._directory.get_oldest_buffered_seconds(),
             missing_copy_count=self._repairer.get_missing_copy_count() + len(missing_base_digests),

@@ -35,7 +35,7 @@ from expunge.storage.objects.interface import ObjectStore, check_digest
 from expunge.storage.quorum_view import open_quorum_view
 from expunge.transport.rpc import Handler, RpcPool
 from expunge.transport.secrets_file import watch_secrets
-from expunge.transport.tls import watch_authorities
+from expunge.transport.tls_identity import watch_identity
 
 SERVING_KEY_PREFIX = "serving/"
 LEADER_TIMEOUT_SECONDS = 2
@@ -106,4 +106,4 @@ class WorkerRelay:
 
     async def _get_authorities(self, request: GetAuthorities) -> str:
         tls = self._settings.config.cluster.tls
-        return watch_authorities(tls.ca_file).get_value().certificates if tls else ""
+        return watch_identity(tls).get_value().authorities.certificates if tls else ""

@@ -9,7 +9,6 @@ import functools
 import itertools
 import time
 from collections.abc import Awaitable, Callable, Sequence
-from pathlib import Path
 from typing import Any, Literal
 from urllib.parse import urlsplit
 
@@ -22,8 +21,7 @@ from expunge.storage.quorum_view import open_quorum_view
 from expunge.transport.certificates import CertificateAuthority, Credentials
 from expunge.transport.quorum import gather_replies
 from expunge.transport.secrets_file import watch_accepted_tokens, watch_secrets
-from expunge.transport.tls import create_verifying_context, load_identity
-from expunge.transport.watched_files import WatchedFiles
+from expunge.transport.tls_identity import watch_identity
 
 HEDGED_TIMEOUT_SECONDS = 3.0
 MIN_HEDGE_DELAY_SECONDS = 0.02
@@ -245,16 +243,8 @@ def watch_managed_credentials(settings: ProcessSettings) -> Callable[[], Credent
     return lambda: issue_credentials(*list_tokens())
 
 
-def watch_credentials(tls: TlsConfig) -> WatchedFiles[Credentials]:
-    paths = (tls.ca_file, tls.certificate_file, tls.key_file)
-
-    def load_credentials() -> Credentials:
-        # gRPC would accept a certificate with another's key, and then fail every connection.
-        load_identity(tls)
-        create_verifying_context(ca_file=tls.ca_file)
-        return Credentials(*(Path(path).read_bytes() for path in paths))
-
-    return WatchedFiles(paths, load_credentials)
+def watch_credentials(tls: TlsConfig) -> Callable[[], Credentials]:
+    return watch_identity(tls).derive_value(lambda identity: identity.credentials)
 
 
 def connect_to_etcd(settings: ProcessSettings) -> EtcdConnection:
@@ -270,7 +260,7 @@ def connect_to_etcd(settings: ProcessSettings) -> EtcdConnection:
     if cluster.etcd_endpoints:
         urls = order_urls(cluster.etcd_endpoints)
         return EtcdConnection(
-            lambda: urls, watch_credentials(cluster.etcd_tls).get_value if cluster.etcd_tls else None, probe_key
+            lambda: urls, watch_credentials(cluster.etcd_tls) if cluster.etcd_tls else None, probe_key
         )
 
     @functools.lru_cache(maxsize=1)
