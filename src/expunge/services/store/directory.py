@@ -258,6 +258,11 @@ class ObjectDirectory:
         if len(sizes) != len(references) or len(set(map(get_group, sizes))) != 1:
             raise InvalidInputError("the written keys must be distinct, and belong to one group")
         await self._wait_for_keys(sizes)
+        # A third copy may arrive after its job's commit. Only its manifest then shows that its segments are live.
+        group = self._references.get_group(get_group(references[0].key))
+        for reference, data in objects:
+            if reference in group.unread_manifests and matches_digest(data, reference.digest):
+                group.add_manifest(reference, data)
         # No await lies between this check and the registration of the operation, for which a later sweep waits.
         for reference in references:
             self._check_write(reference)

@@ -39,12 +39,16 @@ class GroupReferences:
     async def read_manifests(self, objects: ObjectStore) -> None:
         """Complete `by_key`, or raise ObjectUnavailableError."""
         for reference in list(self.unread_manifests):
-            try:
-                manifest = decode_manifest(await objects.get(reference), reference.key, ObjectUnavailableError)
-            except msgspec.DecodeError as error:
-                raise ObjectUnavailableError(f"{reference.key} is not a manifest: {error}") from error
-            self.by_key.update((listed.key, listed) for listed in manifest.list_references())
-            self.unread_manifests.discard(reference)
+            self.add_manifest(reference, await objects.get(reference))
+
+    def add_manifest(self, reference: ObjectReference, data: bytes | memoryview) -> None:
+        """`data` is the verified content of `reference`. Raises ObjectUnavailableError."""
+        try:
+            manifest = decode_manifest(data, reference.key, ObjectUnavailableError)
+        except msgspec.DecodeError as error:
+            raise ObjectUnavailableError(f"{reference.key} is not a manifest: {error}") from error
+        self.by_key.update((listed.key, listed) for listed in manifest.list_references())
+        self.unread_manifests.discard(reference)
 
 
 class References:

@@ -7,6 +7,7 @@ that it is about to drop, so nodes that disagree about the owners can never all 
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import math
 import random
@@ -37,6 +38,7 @@ _WORKER_COUNT = 4
 # A pass starts no transfer after this long, so that the next one works from current references.
 _PASS_SECONDS = 10
 _MANIFEST_TIMEOUT_SECONDS = 2
+_MAX_MANIFEST_READ_COUNT = 4
 _CONFIRM_TIMEOUT_SECONDS = 30
 _MAX_CONFIRMED_COUNT = 64
 _MAX_REPORTED_KEYS = 100
@@ -165,12 +167,13 @@ class Repairer:
         overdue = [
             item for item in missing if item.key in self._missing_keys or get_group(item.key) in incomplete_groups
         ]
-        self._missing_keys = {reference.key for reference in missing}
+        earlier_keys, self._missing_keys = self._missing_keys, {reference.key for reference in missing}
         self._unread_manifests, self.counted_node_names = unread_manifests, self._live_names
         self._lost_view_counts = {
             key: view_count for key, view_count in self._lost_view_counts.items() if key in self._missing_keys
         }
         random.shuffle(overdue)  # Objects that cannot be read must not starve the others.
+        overdue.sort(key=lambda item: item.key not in earlier_keys)  # A newer object is often replaced during its pull.
         deadline = time.monotonic() + _PASS_SECONDS
         await run_for_each(self._pull_copy, (item for item in overdue if time.monotonic() < deadline), _WORKER_COUNT)
         await self._record_catch_up(incomplete_groups, missing, view_count)
@@ -189,11 +192,38 @@ class Repairer:
         for item in (*absent, *self._unread_manifests):
             if (group := get_group(item.key)) in groups and self._node.name in self._get_owners(item.key):
                 required_keys[group].add(item.key)
+        await self._complete_changed_groups(required_keys)
         is_available = bool(absent) and any(
             await asyncio.gather(*(self._may_have_any_copy(peer, absent) for peer in self.probes.peers.values()))
         )
         unavailable_keys = set() if is_available else {item.key for item in absent}
         self.catch_up.record_pass(required_keys, unavailable_keys, (view_count, self._references.view_count))
+
+    async def _complete_changed_groups(self, required_keys: dict[str, set[str]]) -> None:
+        """Empty the `required_keys` of each changed group whose current objects can be pulled at once.
+
+        Under ingest, a shard's newest objects are replaced sooner than a pass on a slow link reaches them.
+        """
+
+        async def complete_group(group: str) -> None:
+            with contextlib.suppress(UnavailableError):
+                missing, _ = self._compare_copies(await self._read_current_group(group))
+                missing = [item for item in missing if not is_model_key(item.key) or item.key in required_keys[group]]
+                for reference in missing:
+                    if time.monotonic() < deadline:
+                        await self._pull_copy(reference)
+                    if not self._directory.has_copy(reference):
+                        return
+                required_keys[group].clear()
+
+        groups = [
+            group
+            for group, keys in required_keys.items()
+            if group != BATCH_GROUP and not all(map(self._references.get_reference, keys))
+        ]
+        random.shuffle(groups)
+        deadline = time.monotonic() + _PASS_SECONDS
+        await run_for_each(complete_group, (group for group in groups if time.monotonic() < deadline), _WORKER_COUNT)
 
     async def _may_have_any_copy(self, peer: NodeConfig, references: list[ObjectReference]) -> bool:
         """A failed pull does not show this, because on a slow link it times out although the peer has the copy."""
@@ -246,9 +276,11 @@ class Repairer:
     async def _pull_copy(self, reference: ObjectReference) -> None:
         key = reference.key
         try:
-            if self._references.get_reference(key) is not None and not self._directory.has_copy(reference):
+            if not self._directory.has_copy(reference) and await self._is_referenced(key):
                 self._directory.check_free_space(reference, IoClass.REPAIR)
-                await self._directory.write_group([(reference, await self._objects.get(reference))], IoClass.REPAIR)
+                data = await self._objects.get(reference)
+                if await self._is_referenced(key):
+                    await self._directory.write_group([(reference, data)], IoClass.REPAIR)
         except ObjectLostError:
             self.record_lost_key(key)
         except ExpungeError as error:
@@ -256,6 +288,26 @@ class Repairer:
         else:
             self._missing_keys.discard(key)
             self._lost_view_counts.pop(key, None)
+
+    async def _is_referenced(self, key: str) -> bool:
+        """Ingest replaces a manifest during a pass and during a transfer. The new one lists most keys again."""
+        if self._references.get_reference(key) is not None:
+            return True
+        return not is_model_key(key) and key in (await self._read_current_group(get_group(key))).by_key
+
+    async def _read_current_group(self, group: str) -> GroupReferences:
+        """Return the references of the current view, with every manifest read, or raise UnavailableError."""
+        for read_count in itertools.count():
+            if not (references := self._references.get_group(group)).unread_manifests:
+                break
+            if read_count == _MAX_MANIFEST_READ_COUNT:
+                raise UnavailableError(f"cannot read the current manifest of {group}: {read_count=}")
+            try:
+                await references.read_manifests(self._objects)
+            except UnavailableError as error:
+                if references is self._references.get_group(group):  # Otherwise the peers may have swept it.
+                    raise UnavailableError(f"cannot read a manifest of {group}: {error}") from error
+        return references
 
     async def _drop_surplus(self, surplus: list[ObjectReference]) -> None:
         by_placement: dict[str, list[ObjectReference]] = defaultdict(list)

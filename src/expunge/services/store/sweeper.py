@@ -70,11 +70,15 @@ class Sweeper:
             self._guard = SweepGuard(self._references, self._disk_id, itertools.chain(*self._directory.sizes.values()))
             required_groups = groups
         else:
-            required_groups = list(dict.fromkeys(groups + self._guard.list_unverified_groups()))
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(_MANIFEST_TIMEOUT_SECONDS):
-                await run_for_each(self._read_manifests, required_groups, _WORKER_COUNT)
-        blocked_groups = {group for group in groups if self._references.get_group(group).unread_manifests}
+            # The groups that wait for these get new manifests meanwhile, and could use up the time of every sweep.
+            required_groups = list(dict.fromkeys(self._guard.list_unverified_groups() + groups))
+        read_errors = await self._read_manifests(required_groups)
+        # By group, why its sweep is incomplete.
+        blocked_groups = {
+            group: f"cannot read a manifest: {read_errors.get(group, 'the read has timed out')}"
+            for group in groups
+            if self._references.get_group(group).unread_manifests
+        }
         guard, unread_keys, waiting_keys = self._guard, set[str](), set[str]()
         guard.record_read_manifests()
 
@@ -84,7 +88,9 @@ class Sweeper:
                 unread_keys.update(filter(guard.is_unread, keys))
                 waiting_keys.update(filter(guard.awaits_manifests, keys))
                 if kept_keys := unread_keys.intersection(keys) | waiting_keys.intersection(keys):
-                    blocked_groups.add(group)
+                    key = min(kept_keys)
+                    reason = "has unread records" if key in unread_keys else "awaits a read of every shard's manifest"
+                    blocked_groups[group] = f"{key} {reason}"
                     keys = [key for key in keys if key not in kept_keys]
                 if self._references.get_group(group).unread_manifests:
                     keys = list(filter(is_model_key, keys))
@@ -92,15 +98,16 @@ class Sweeper:
                     await self._directory.delete(group, keys)
             except UnavailableError as error:
                 logger.error("cannot sweep %s: %s", group, error)
-                blocked_groups.add(group)
+                blocked_groups[group] = str(error)
 
         await run_for_each(delete_garbage, garbage_keys, _WORKER_COUNT)
         if unread_keys and not self.has_unread_data:
             logger.error("keeping unread records, such as %s: run `expunge restore --from-disks`", min(unread_keys))
         self.has_unread_data = bool(unread_keys)
         self._waiting_sweep_count = self._waiting_sweep_count + 1 if waiting_keys else 0
-        if newly_blocked_groups := blocked_groups - self._blocked_positions.keys():
-            logger.warning("the sweep is incomplete, and will be retried: %s", sorted(newly_blocked_groups)[:10])
+        if new_groups := blocked_groups.keys() - self._blocked_positions.keys():
+            message = "the sweep is incomplete in %d groups, and will be retried; %s: %s"
+            logger.warning(message, len(blocked_groups), min(new_groups), blocked_groups[min(new_groups)])
         self._blocked_positions = {
             group: self._blocked_positions.get(group, self._position) for group in blocked_groups
         }
@@ -117,8 +124,17 @@ class Sweeper:
             self._clean_states[group] = self._get_state(group)
         return [key for key in unreferenced_keys if not self._references.is_known_live(key)]
 
-    async def _read_manifests(self, group: str) -> None:
-        try:
-            await self._references.get_group(group).read_manifests(self._objects)
-        except UnavailableError as error:
-            logger.debug("cannot read a manifest of %s: %s", group, error)
+    async def _read_manifests(self, groups: list[str]) -> dict[str, str]:
+        """Return the errors by group."""
+        errors: dict[str, str] = {}
+
+        async def read_group(group: str) -> None:
+            try:
+                await self._references.get_group(group).read_manifests(self._objects)
+            except UnavailableError as error:
+                errors[group] = str(error)
+
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_MANIFEST_TIMEOUT_SECONDS):
+                await run_for_each(read_group, groups, _WORKER_COUNT)
+        return errors
