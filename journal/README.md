@@ -271,7 +271,6 @@ before the split into subpackages.
 - [A slow prediction request gets 503 under frequent erasures](bugs/serving-slow-request-fails-under-erasures.md)
 - [Without a leader, a restarted predictor waits if the metadata store lacks the active version](bugs/serving-store-lacks-active-version.md)
 - [A third copy that is still being written makes the health `degraded`](bugs/status-copy-in-flight-degrades.md)
-- [On a slow link, a replaced node's trainers delay its readiness](bugs/store-trainers-delay-catch-up.md)
 - [A restore revives erased users while `archive_pointer_missing` lasts](bugs/restore-misses-archive-without-pointer.md)
 - [After a crash of 48 nodes, predictions return only after 52 s](bugs/serving-cold-start-takes-a-minute.md)
 - [A dead letter keeps its user's data after the erasure](bugs/dead-letters-keep-erased-data.md)
@@ -911,3 +910,6 @@ No program can decide these cases. Each entry has the argument.
 - [A node accepts TLS files that it or its clients cannot use](bugs/tls-accepts-unusable-files.md)
 - [An authority expires without a warning, and a new certificate warns at once](bugs/tls-misjudges-expiry.md)
 - [A test counted a ping that followed a handshake's timeout](bugs/tests-ping-after-handshake-timeout.md)
+- [On a slow link, a replaced node's trainers delay its readiness](bugs/store-trainers-delay-catch-up.md)
+- [Under ingest, repairs and purges fall minutes behind after a fault](bugs/store-ingest-starves-repair-and-sweeps.md)
+- [On a slow link, models and new writes leave repair too little](bugs/store-slow-link-starves-repair.md)
