@@ -32,6 +32,8 @@ FIRST_GRANTOR_SEED = 500_000
 # In these seeds, the first predictor asks for a long lease. The odd ones have the faults of the grantors' seeds.
 LONG_LEASE_SEEDS = range(400_000, FIRST_GRANTOR_SEED)
 LONG_LEASE_SECONDS = 4
+# In these seeds, three workers' predictors run beside one or two of the nodes.
+WORKER_PREDICTOR_SEEDS = range(300_000, LONG_LEASE_SEEDS.start)
 PROCESS_TYPES = {
     "ledger": LedgerProcess,
     "controller": Controller,
@@ -45,7 +47,7 @@ PROCESS_TYPES = {
 
 
 class Cluster:
-    def __init__(self, world, is_grantor_seed=False, long_lease_seconds=0):
+    def __init__(self, world, is_grantor_seed=False, long_lease_seconds=0, has_worker_predictors=False):
         self.world, self.is_grantor_seed = world, is_grantor_seed
         random = world.random
         counts = {"controller": 2, "store": 3, "trainer": random.randint(1, 3), "gateway": 2}
@@ -58,6 +60,10 @@ class Cluster:
         counts["ledger"] = 3 if random.random() < 0.25 else 1
         if random.random() < 0.25:
             counts["worker"] = random.randint(1, 2)
+        self.worker_predictor_names = set()
+        if has_worker_predictors:
+            self.worker_predictor_names = {f"predictor-{index}" for index in range(3)}
+            counts["predictor"] += 2
         # These processes are never started again.
         self.vanished_names = set()
         self.names = {role: [f"{role}-{index}" for index in range(count)] for role, count in counts.items()}

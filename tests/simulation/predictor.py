@@ -37,6 +37,7 @@ class Predictor(LeaderCaller):
         self.lease = Lease(self.create_id(), cluster.config.serving.lease_seconds, is_long=name.endswith("-0"))
         self._max_load_seconds = self.random.choice([0.02, 0.1, SLOW_LOAD_SECONDS])
         self.is_slow = self._max_load_seconds == SLOW_LOAD_SECONDS
+        self.is_worker = name in cluster.worker_predictor_names
         self.start_time = self.world.time
         self.highest_loaded_version = NO_VERSION
         # By grantor, when its last grant ends on this predictor's clock.
@@ -178,7 +179,7 @@ class Predictor(LeaderCaller):
         self._current_poll = protocol.PollVersion(
             predictor_id=lease.predictor_id,
             number=self._current_poll.number + 1 if self._current_poll else 0,
-            node_name=self.name,
+            node_name=protocol.WORKER_NAME_PREFIX * self.is_worker + self.name,
             known_version=self._known_version,
             known_active_version=lease.active_version,
             applied_version=lease.applied_version,

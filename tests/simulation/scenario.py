@@ -15,7 +15,7 @@ from expunge.services.ledger import node
 from expunge.services.store import sweeper
 from expunge.storage.metadata import commit_log
 from tests.simulation.checker import ViolationError
-from tests.simulation.cluster import FIRST_GRANTOR_SEED, LONG_LEASE_SECONDS, LONG_LEASE_SEEDS, Cluster
+from tests.simulation.cluster import FIRST_GRANTOR_SEED, LONG_LEASE_SECONDS, LONG_LEASE_SEEDS, WORKER_PREDICTOR_SEEDS, Cluster
 from tests.simulation.ensembles import FIRST_ENSEMBLE_SEED
 from tests.simulation.faults import FaultInjector
 from tests.simulation.kernel import World
@@ -86,7 +86,8 @@ def _run_scenario(world, seed):
     has_ensembles = seed >= FIRST_ENSEMBLE_SEED
     is_long = seed in LONG_LEASE_SEEDS
     is_grantor_seed = FIRST_GRANTOR_SEED <= seed < FIRST_ENSEMBLE_SEED or (is_long and seed % 2 == 1)
-    cluster, random = Cluster(world, is_grantor_seed, LONG_LEASE_SECONDS * is_long), world.random
+    cluster = Cluster(world, is_grantor_seed, LONG_LEASE_SECONDS * is_long, seed in WORKER_PREDICTOR_SEEDS)
+    random = world.random
     check_invariants = cluster.checker.check_invariants
     workload = Workload(cluster)
     injector = FaultInjector(cluster, workload)

@@ -83,11 +83,12 @@ class ServingChecker:
     # Availability
 
     def check_activation(self, activation, term_start_time):
-        """A leader activates a version only if half of the predictors hold it, or an erasure's deadline is near."""
+        """A leader activates a version only if half of the nodes' predictors hold it, or a deadline is near."""
         if (version := activation.active_version) <= self.active_version:
             return
         self.active_version, holder_count, other_count = version, 0, 0
-        for predictor in self._cluster.predictors.values():
+        predictors = [item for item in self._cluster.predictors.values() if not item.is_worker]
+        for predictor in predictors:
             if version <= predictor.highest_loaded_version:
                 holder_count += 1
             elif self._world.time < term_start_time + 1:
@@ -98,9 +99,7 @@ class ServingChecker:
             ):
                 other_count += self._is_in_contact(predictor) and predictor.lease.is_held(predictor.read_clock())
         # The leader may still count the report of a predictor that has been restarted since.
-        holder_count += sum(
-            self._world.time < item.start_time + CONTACT_SECONDS for item in self._cluster.predictors.values()
-        )
+        holder_count += sum(self._world.time < item.start_time + CONTACT_SECONDS for item in predictors)
         if holder_count < other_count and not self._is_deadline_near():
             raise self._error_type("availability", f"{version=} is activated with {holder_count=}, {other_count=}")
 

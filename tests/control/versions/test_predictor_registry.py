@@ -35,5 +35,11 @@ def test_counts_equal_those_of_a_scan_after_any_sequence_of_events():
         assert set(registry.list_applied_versions()) == {poll.applied_version for poll in polls}
         assert set(registry.list_worker_urls()) == {poll.url for poll in polls if poll.node_name == "worker:a"}
         assert registry.count_loaded_prefetch_numbers(now) == Counter(p.loaded_prefetch_number for p in responsive)
+        workers = [poll for poll in polls if poll.node_name == "worker:a"]
+        assert registry.serving_worker_count == len(workers)
+        deciding = [poll for poll in responsive if poll.node_name == "node-0"] or responsive
+        loaded_count = sum(poll.loaded_prefetch_number >= 1 for poll in deciding)
+        assert registry.is_prefetch_loaded_by_half(1, now) == (2 * loaded_count >= len(deciding))
         for version in range(6):
+            assert registry.count_worker_holders(version) == sum(holds_version(poll, version) for poll in workers)
             assert registry.count_holders(version) == sum(holds_version(poll, version) for poll in polls)

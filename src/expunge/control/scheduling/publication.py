@@ -181,12 +181,11 @@ class ModelPublisher:
     def _publish_loaded_models(self, now: float, unix_time: float) -> None:
         if not (announced := self._attempts.announced):
             return
-        counts = self._predictors.count_loaded_prefetch_numbers(now)
-        loaded_number = min(counts, default=math.inf)
-        loaded_count = sum(count for number, count in counts.items() if number >= self._group_number)
-        is_half_loaded = 2 * loaded_count >= sum(counts.values())
-        is_group_expired = is_half_loaded and now >= self._announcement_time + MAX_PREFETCH_SECONDS
-        is_group_due = is_group_expired or self._group_number <= loaded_number
+        loaded_number = min(self._predictors.count_loaded_prefetch_numbers(now), default=math.inf)
+        is_group_due = self._group_number <= loaded_number or (
+            now >= self._announcement_time + MAX_PREFETCH_SECONDS
+            and self._predictors.is_prefetch_loaded_by_half(self._group_number, now)
+        )
         due_attempts = {
             attempt: shard
             for attempt, shard in self._list_individual_attempts()

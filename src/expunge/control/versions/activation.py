@@ -7,6 +7,9 @@ versions no half would ever hold the same (journal/decisions/leases-from-memory.
 announcement waits for is offered beside the open offers, of which it replaces none. For fences that was slower
 (journal/decisions/acknowledgment-queues.md).
 
+That half must include half of the nodes' own predictors, which activate a version by themselves after a short wait for
+the workers.
+
 A predictor without a lease must load the active version before the grantors require a later one. So while most are
 catching up, activations are *paced*: all of them load one version, and the reducers compute one sum
 (journal/bugs/serving-restart-under-load.md).
@@ -27,7 +30,7 @@ from expunge.control.versions.announced_voters import SentAnnouncements
 from expunge.control.versions.predictors import PREDICTOR_TIMEOUT_SECONDS, PredictorRegistry, holds_version
 from expunge.formats import ObjectReference, VersionHeader, Voter, parse_shard_group
 from expunge.migrations.old_catalogs import get_promoted_id
-from expunge.protocol import PlacedNode, PollVersion, VersionUpdate
+from expunge.protocol import PlacedNode, PollVersion, VersionUpdate, is_worker_name
 
 # A later version replaces an offer after this time, because it may lack the model that nobody can read. The time
 # doubles with each replacement, because the loads may only be slow.
@@ -38,6 +41,9 @@ MAX_OFFER_COUNT = 3
 # The interval between paced activations doubles from the first value to the second. An acknowledgment waits as long.
 MIN_PACING_SECONDS = 1
 MAX_PACING_SECONDS = 16
+# Requests without a token wait at a predictor that lacks the active version. So a version that only the nodes hold
+# waits this long for the workers.
+MAX_WORKER_WAIT_SECONDS = 1
 # For this long, a predictor that has missed the announcement of a group gets it before anything later.
 GROUP_REPLAY_SECONDS = 1
 
@@ -100,6 +106,8 @@ class VersionActivator:
         self._offer_end_time = -math.inf
         self._pacing_seconds = MIN_PACING_SECONDS
         self._pacing_end_time = -math.inf
+        # Set once half of the nodes' predictors hold an open offer, until the next activation.
+        self._worker_wait_end_time = math.inf
         self._page_log = DeltaLog(create_page_deltas)
         # Since when the committed version has been ahead of the active one, without an activation.
         self.waiting_since = math.inf
@@ -143,7 +151,7 @@ class VersionActivator:
         is_paced = self._predictors.is_majority_catching_up(get_promoted_id(self._active.header))
         if not is_paced:
             self._pacing_seconds, self._pacing_end_time = MIN_PACING_SECONDS, -math.inf
-        if snapshot := self._select_next_active(due_version, predictor_count, now):
+        if snapshot := self._select_next_active(due_version, predictor_count, expected_count, now):
             if is_paced and now >= self._pacing_end_time:
                 self._pacing_end_time = now + self._pacing_seconds
                 self._pacing_seconds = min(2 * self._pacing_seconds, MAX_PACING_SECONDS)
@@ -160,7 +168,9 @@ class VersionActivator:
         is_new = self.announcement.group_number > self._sent_group.announcement.group_number
         return is_new and bool(self.announcement.first_numbers)
 
-    def _select_next_active(self, due_version: int, predictor_count: int, now: float) -> VersionSnapshot | None:
+    def _select_next_active(
+        self, due_version: int, predictor_count: int, expected_count: int, now: float
+    ) -> VersionSnapshot | None:
         if self._committed.version <= self.active_version:
             return None
         is_due = due_version > self.active_version
@@ -169,8 +179,14 @@ class VersionActivator:
         if is_due or not predictor_count:
             self._offer_committed_version(now)
             return self._committed
-        loaded_offers = (item for item in self._open_offers if self.is_version_loaded(item.version, predictor_count))
-        return max(loaded_offers, key=lambda offer: offer.version, default=None)
+        offers = self._open_offers
+        if self._predictors.serving_worker_count and (expected_count or self._has_deciding_nodes()):
+            offers = [item for item in offers if self.is_version_loaded_on_nodes(item.version, expected_count)]
+            if offers:
+                self._worker_wait_end_time = min(self._worker_wait_end_time, now + MAX_WORKER_WAIT_SECONDS)
+                if now >= self._worker_wait_end_time:
+                    return offers[-1]
+        return next((item for item in reversed(offers) if self.is_version_loaded(item.version, predictor_count)), None)
 
     def _has_unreadable_model_been_replaced(self, now: float) -> bool:
         """Return whether the active version has a model that most predictors cannot read, and the committed one not."""
@@ -182,6 +198,22 @@ class VersionActivator:
         refusing_polls = self._predictors.list_refusing_polls(get_promoted_id(self._active.header))
         refusing_holder_count = sum(holds_version(poll, version) for poll in refusing_polls)
         holder_count = self._predictors.count_holders(version) - refusing_holder_count
+        return 2 * holder_count >= predictor_count - len(refusing_polls)
+
+    def _list_refusing_node_polls(self) -> list[PollVersion]:
+        polls = self._predictors.list_refusing_polls(get_promoted_id(self._active.header))
+        return [poll for poll in polls if not is_worker_name(poll.node_name)]
+
+    def _has_deciding_nodes(self) -> bool:
+        node_count = self._predictors.serving_count - self._predictors.serving_worker_count
+        return node_count > len(self._list_refusing_node_polls())
+
+    def is_version_loaded_on_nodes(self, version: int, expected_count: int) -> bool:
+        """Like `is_version_loaded`, without the predictors of workers."""
+        predictors, refusing_polls = self._predictors, self._list_refusing_node_polls()
+        holder_count = predictors.count_holders(version) - predictors.count_worker_holders(version)
+        holder_count -= sum(holds_version(poll, version) for poll in refusing_polls)
+        predictor_count = max(predictors.serving_count - predictors.serving_worker_count, expected_count)
         return 2 * holder_count >= predictor_count - len(refusing_polls)
 
     def _is_offer_unreadable(self, now: float) -> bool:
@@ -199,7 +231,7 @@ class VersionActivator:
             self._offer_seconds = min(timeout_factor * self._offer_seconds, MAX_OFFER_SECONDS)
 
     def _activate_version(self, snapshot: VersionSnapshot, now: float) -> None:
-        self._active = snapshot
+        self._active, self._worker_wait_end_time = snapshot, math.inf
         self._open_offers = [offer for offer in self._open_offers if offer.version > snapshot.version]
         self.waiting_since = now if self._committed.version > snapshot.version else math.inf
         if not self._open_offers:

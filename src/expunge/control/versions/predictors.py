@@ -1,6 +1,9 @@
 """The predictors that poll this leader. The grantors, and not this registry, know who holds a lease.
 
 The questions of each iteration are answered from counts, so that their cost does not grow with the predictors.
+
+Workers never outvote the nodes, because many of them may share one bad link. Their predictors decide which version is
+active, which group is published and which model is lost only if no predictor of a node can.
 """
 
 import itertools
@@ -52,6 +55,10 @@ def _move_count(counts: dict[Any, int], old_key: Hashable, new_key: Hashable) ->
             counts[old_key] = count
 
 
+def _count_holders(counts: dict[tuple[int, tuple[int, ...]], int], version: int) -> int:
+    return sum(count for (applied, loaded), count in counts.items() if applied >= version or version in loaded)
+
+
 class PredictorRegistry:
     def __init__(self) -> None:
         self._predictors: dict[str, Predictor] = {}
@@ -63,7 +70,10 @@ class PredictorRegistry:
         self._version_counts: dict[tuple[int, tuple[int, ...]], int] = {}
         self._prefetch_counts: dict[int, int] = {}
         self._worker_url_counts: dict[str, int] = {}
-        self.serving_count = 0
+        # The workers' part of the first two.
+        self._worker_version_counts: dict[tuple[int, tuple[int, ...]], int] = {}
+        self._worker_prefetch_counts: dict[int, int] = {}
+        self.serving_count = self.serving_worker_count = 0
         # The highest announcement that a reply has had, and the time of the first such reply.
         self.sent_prefetch_number, self.prefetch_send_time = 0, -math.inf
 
@@ -75,7 +85,7 @@ class PredictorRegistry:
         elif request.number >= (old := predictor.poll).number:
             predictor.poll = request
             self._reply_times.pop(predictor_id, None)
-            if old.has_lease and request.has_lease and old.url == request.url:
+            if old.has_lease and request.has_lease and not is_worker_name(request.node_name):
                 old_versions = old.applied_version, old.loaded_versions
                 _move_count(self._version_counts, old_versions, (request.applied_version, request.loaded_versions))
                 _move_count(self._prefetch_counts, old.loaded_prefetch_number, request.loaded_prefetch_number)
@@ -102,7 +112,10 @@ class PredictorRegistry:
             _add_count(self._version_counts, (poll.applied_version, poll.loaded_versions), change)
             _add_count(self._prefetch_counts, poll.loaded_prefetch_number, change)
             if is_worker_name(poll.node_name):
+                self.serving_worker_count += change
                 _add_count(self._worker_url_counts, poll.url, change)
+                _add_count(self._worker_version_counts, (poll.applied_version, poll.loaded_versions), change)
+                _add_count(self._worker_prefetch_counts, poll.loaded_prefetch_number, change)
 
     def record_reply(self, request: PollVersion, now: float) -> None:
         """The leader no longer holds `request`."""
@@ -167,8 +180,11 @@ class PredictorRegistry:
 
     def count_holders(self, version: int) -> int:
         """Count the serving predictors that have loaded `version`, or applied it or a later one."""
-        counts = self._version_counts.items()
-        return sum(count for (applied, loaded), count in counts if applied >= version or version in loaded)
+        return _count_holders(self._version_counts, version)
+
+    def count_worker_holders(self, version: int) -> int:
+        """Return the workers' part of `count_holders`."""
+        return _count_holders(self._worker_version_counts, version)
 
     def count_loaded_prefetch_numbers(self, now: float) -> dict[int, int]:
         """Return how many of the responsive serving predictors have each `loaded_prefetch_number`."""
@@ -178,15 +194,31 @@ class PredictorRegistry:
                 _add_count(counts, poll.loaded_prefetch_number, -1)
         return counts
 
+    def is_prefetch_loaded_by_half(self, prefetch_number: int, now: float) -> bool:
+        """Return whether half of the nodes' responsive serving predictors have loaded it, or else of the workers'."""
+        counts = Counter(self.count_loaded_prefetch_numbers(now))
+        worker_counts = Counter(self._worker_prefetch_counts)
+        for predictor_id in self._find_unresponsive_ids(now):
+            if (poll := self._predictors[predictor_id].poll).has_lease and is_worker_name(poll.node_name):
+                worker_counts[poll.loaded_prefetch_number] -= 1
+        counts = (counts - worker_counts) or counts
+        return 2 * sum(count for number, count in counts.items() if number >= prefetch_number) >= counts.total()
+
+    def _list_deciding_predictors(self, now: float) -> list[Predictor]:
+        """Return the responsive predictors of the nodes, or all responsive ones if none of those has every plug-in."""
+        predictors = self.list_responsive(now)
+        node_predictors = [item for item in predictors if not is_worker_name(item.poll.node_name)]
+        return predictors if all(item.poll.model_errors for item in node_predictors) else node_predictors
+
     def list_unreadable_keys(self, now: float) -> list[str]:
         """Return the models that so many predictors cannot read that no version with one of them can become active."""
-        predictors = self.list_responsive(now) if self._with_unreadable_keys else []
+        predictors = self._list_deciding_predictors(now) if self._with_unreadable_keys else []
         counts = Counter(key for predictor in predictors for key in predictor.poll.unreadable_keys)
         return [key for key, count in counts.items() if 2 * count > len(predictors)]
 
     def is_majority_blocked(self, now: float) -> bool:
         """Return whether unreadable models have stopped most predictors for MAX_UNREADABLE_SECONDS."""
-        predictors = self.list_responsive(now)
+        predictors = self._list_deciding_predictors(now)
         return 2 * sum(now >= item.unreadable_since + MAX_UNREADABLE_SECONDS for item in predictors) > len(predictors)
 
     def take_blocking_keys(self, now: float) -> set[str]:

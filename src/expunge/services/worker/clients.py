@@ -182,23 +182,28 @@ class RelayedObjectStore:
         raise UnavailableError(f"a worker cannot choose the node of an object: {key=}")
 
     async def get(self, reference: ObjectReference) -> memoryview:
-        return await self._read_object(GetObjectRange(reference, None))
+        return await self._read_available_object(GetObjectRange(reference, None))
 
     async def get_range(self, reference: ObjectReference, offset: int, size: int, digest: bytes) -> memoryview:
-        return await self._read_object(GetObjectRange(reference, ByteRange(offset, size, digest)))
+        return await self._read_available_object(GetObjectRange(reference, ByteRange(offset, size, digest)))
 
     async def map(self, reference: ObjectReference) -> memoryview:
-        return (await self.get(reference)).toreadonly()
+        """A failure of this worker's link raises no ObjectUnavailableError, which would report the model as lost."""
+        return (await self._read_object(GetObjectRange(reference, None))).toreadonly()
 
     async def close(self) -> None:
         pass
 
-    async def _read_object(self, request: GetObjectRange) -> memoryview:
-        key, expected = request.reference.key, request.byte_range or request.reference
+    async def _read_available_object(self, request: GetObjectRange) -> memoryview:
         try:
-            data = await self._transfer_object(request, key, expected.size)
+            return await self._read_object(request)
         except QuorumError as error:
-            raise ObjectUnavailableError(f"{key}: {error}") from None
+            raise ObjectUnavailableError(f"{request.reference.key}: {error}") from None
+
+    async def _read_object(self, request: GetObjectRange) -> memoryview:
+        """Raises QuorumError if no relay answers."""
+        key, expected = request.reference.key, request.byte_range or request.reference
+        data = await self._transfer_object(request, key, expected.size)
         if not await asyncio.to_thread(matches_digest, data, expected.digest):
             raise ObjectUnavailableError(f"the bytes of {key} changed in transit")
         return data
