@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import tempfile
 import time
 
 import pytest
@@ -11,9 +12,10 @@ from expunge.config import NodeConfig, Quorum
 from expunge.control.quorum.grantor import LeaseReply, RenewLease
 from expunge.errors import ArchiveForkedError, ArchiveUnreadableError, UnavailableError
 from expunge.protocol import GrantorUpdate
-from expunge.services.clock import LEASE_CLOCK
+from expunge.services.clock import LEASE_CLOCK, LeaseClock
 from expunge.services.grantor.client import GrantorClient
 from expunge.services.grantor.server import GrantorService, RelayGrantorPoll
+from expunge.services.supervisor_memory import SupervisorMemory
 from expunge.storage.quorum_view import QuorumView
 from tests.support.waiting import wait_until_async
 
@@ -45,8 +47,8 @@ class FakeLeader:
 
 
 @contextlib.asynccontextmanager
-async def run_grantor(lease_seconds):
-    service = GrantorService("a", lease_seconds, leader := FakeLeader())
+async def run_grantor(lease_seconds, memory=None):
+    service = GrantorService("a", lease_seconds, leader := FakeLeader(), memory=memory)
     task = asyncio.create_task(service.follow_leader())
     try:
         yield service, leader
@@ -110,6 +112,51 @@ async def test_grants_end_if_the_controllers_have_found_a_fork_and_not_if_they_c
         assert (await service.renew_lease(REQUEST)).granted_seconds == 60
         await leader.send_error(ArchiveForkedError("the archive has an entry that this cluster lacks"))
         assert (await service.renew_lease(REQUEST)).granted_seconds == 0
+
+
+@pytest.fixture
+def memory_file():
+    with tempfile.TemporaryFile(buffering=0) as file:
+        yield file
+
+
+def restart_grantor(memory_file):
+    """The successor starts while its predecessor still runs, so it finds only what was written before each reply."""
+    return GrantorService("a", 60, FakeLeader(), memory=SupervisorMemory(memory_file.fileno()))
+
+
+async def test_restarted_process_keeps_both_versions_and_the_countdown_without_a_leader(memory_file):
+    async with run_grantor(60, SupervisorMemory(memory_file.fileno())) as (service, leader):
+        await leader.send_update(2, countdown_seconds=50, allowed_unchecked_seconds=20)
+        await service.renew_lease(RenewLease("predictor", 2, 3))
+        successor = restart_grantor(memory_file)
+    reply = await successor.renew_lease(REQUEST)
+    assert (reply.min_version, reply.max_version, reply.granted_seconds) == (2, 3, 0)
+    assert 0 < (await successor.renew_lease(RenewLease("predictor", 3, 3))).granted_seconds < 50
+
+
+async def test_restarted_process_stays_suspended(memory_file):
+    async with run_grantor(60, SupervisorMemory(memory_file.fileno())) as (_, leader):
+        await leader.send_update(1)
+        await leader.send_error(ArchiveForkedError("the archive has an entry that this cluster lacks"))
+        assert (await restart_grantor(memory_file).renew_lease(REQUEST)).granted_seconds == 0
+
+
+@pytest.mark.parametrize(("countdown_seconds", "allowed_seconds"), [(600, 5000), (float("inf"), 20)])
+async def test_pause_between_two_processes_counts(memory_file, monkeypatch, countdown_seconds, allowed_seconds):
+    async with run_grantor(60, SupervisorMemory(memory_file.fileno())) as (_, leader):
+        await leader.send_update(1, countdown_seconds, allowed_unchecked_seconds=allowed_seconds)
+    monkeypatch.setattr(LEASE_CLOCK, "_read_wall_clock", lambda: time.time() + 1200)
+    LEASE_CLOCK.restore_state(LeaseClock(read_wall_clock=LEASE_CLOCK._read_wall_clock).get_state())
+    assert (await restart_grantor(memory_file).renew_lease(REQUEST)).granted_seconds == 0
+
+
+async def test_process_waits_for_a_leader_after_an_interrupted_write(memory_file):
+    async with run_grantor(60, SupervisorMemory(memory_file.fileno())) as (_, leader):
+        await leader.send_update(1)
+    memory_file.truncate(40)
+    with pytest.raises(UnavailableError, match="has not reached a leader"):
+        await restart_grantor(memory_file).renew_lease(REQUEST)
 
 
 async def test_grantor_without_a_link_to_the_leader_gets_a_new_generation_through_a_peer():

@@ -32,6 +32,9 @@ FIRST_GRANTOR_SEED = 500_000
 # In these seeds, the first predictor asks for a long lease. The odd ones have the faults of the grantors' seeds.
 LONG_LEASE_SEEDS = range(400_000, FIRST_GRANTOR_SEED)
 LONG_LEASE_SECONDS = 4
+# In these seeds, most restarts of a grantor keep its supervisor. Three in four have the faults of the grantors' seeds,
+# and one of those three has a long lease.
+PROCESS_RESTART_SEEDS = range(200_000, 300_000)
 # In these seeds, three workers' predictors run beside one or two of the nodes.
 WORKER_PREDICTOR_SEEDS = range(300_000, LONG_LEASE_SEEDS.start)
 PROCESS_TYPES = {
@@ -47,7 +50,15 @@ PROCESS_TYPES = {
 
 
 class Cluster:
-    def __init__(self, world, is_grantor_seed=False, long_lease_seconds=0, has_worker_predictors=False):
+    def __init__(
+        self,
+        world,
+        is_grantor_seed=False,
+        long_lease_seconds=0,
+        has_worker_predictors=False,
+        has_process_restarts=False,
+    ):
+        self.has_process_restarts = has_process_restarts
         self.world, self.is_grantor_seed = world, is_grantor_seed
         random = world.random
         counts = {"controller": 2, "store": 3, "trainer": random.randint(1, 3), "gateway": 2}

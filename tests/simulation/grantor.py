@@ -13,18 +13,30 @@ RETRY_DELAY_SECONDS = 0.25
 
 class GrantorProcess(Process):
     def __init__(self, cluster, name):
+        predecessor = cluster.world.processes.get(name)
         super().__init__(cluster.world, name)
         self.cluster = cluster
         long_seconds = cluster.config.serving.long_lease_seconds
         # A grantor may restart without the setting.
         long_seconds *= not long_seconds or self.random.random() < 0.8
         self.grantor = Grantor(name, cluster.choose_lease_seconds(), self.read_clock(), long_seconds)
-        self.grantor.cluster = cluster  # Only planted bugs read this.
         # The committed version at the last initialization or new generation, which it requires whoever can load it.
         self.forced_version = 0
+        if predecessor and cluster.has_process_restarts and self.random.random() < 0.7:
+            self._resume_from_memory(predecessor)
+        self.grantor.cluster = cluster  # Only planted bugs read this.
         self._leader = self._poll = None
         self._report_time = math.inf
         self.world.schedule_event(0, self, self._send_poll)
+
+    def _resume_from_memory(self, predecessor):
+        """The supervisor has outlived `predecessor`, so the clock and the settings are the same."""
+        self.clock_rate, self._clock_offset = predecessor.clock_rate, predecessor._clock_offset
+        old = predecessor.grantor
+        self.grantor = Grantor(self.name, old._lease_seconds, self.read_clock(), old._max_lease_seconds)
+        self.grantor.restore_state(old.get_state())
+        self.forced_version = predecessor.forced_version
+        self.cluster.checker.counters["grantor resumed from memory"] += 1
 
     def handle_renewal(self, request, send_reply):
         try:

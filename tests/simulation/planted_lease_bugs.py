@@ -17,13 +17,14 @@ from expunge.formats import VERSION_KEY, VersionHeader
 from expunge.migrations.old_control_states import OLD_REGISTRATION_KEY_RANGE
 from expunge.protocol import GrantorUpdate
 from expunge.storage.metadata.commit_log import CommitLog
-from tests.simulation.cluster import FIRST_GRANTOR_SEED, LONG_LEASE_SEEDS
+from tests.simulation.cluster import FIRST_GRANTOR_SEED, LONG_LEASE_SEEDS, PROCESS_RESTART_SEEDS
 
 apply_update = Grantor.apply_update
 compute_enforced_version = Grantor.compute_enforced_version
 compute_granted_seconds = Grantor.compute_granted_seconds
 create_poll = Grantor.create_poll
 renew_lease = Grantor.renew_lease
+restore_state = Grantor.restore_state
 handle_serving_poll = Leader._handle_serving_poll
 
 
@@ -128,6 +129,16 @@ def join_running_round(self, arrival_round_number):
     return self._checked_round_number >= arrival_round_number + (arrival_round_number not in joined_numbers)
 
 
+def create_memory_bug(expected_properties, replacement):
+    return PlantedBug(expected_properties, Grantor, "restore_state", replacement, PROCESS_RESTART_SEEDS.start)
+
+
+def keep_recovery_time(self, state):
+    """The successor does not wait for its predecessor's grants."""
+    restore_state(self, state)
+    self._recovery_time = state.recovery_time
+
+
 async def delete_old_registrations_only(log):
     await log._write({}, [OLD_REGISTRATION_KEY_RANGE], log.position)
 
@@ -149,6 +160,16 @@ _BUGS = {
     "restart_ignores_long_lease": PlantedBug(
         "P2 I6", Grantor, "apply_update", ignore_long_lease, first_seed=LONG_LEASE_SEEDS.start
     ),
+    "memory_lacks_min_version": create_memory_bug(
+        "P2 I6", lambda self, state: restore_state(self, state._replace(min_version=0))
+    ),
+    "memory_lacks_max_version": create_memory_bug(
+        "P3 I7", lambda self, state: restore_state(self, state._replace(max_version=state.min_version))
+    ),
+    "memory_lacks_countdown": create_memory_bug(
+        "P6", lambda self, state: restore_state(self, state._replace(countdown_end_time=math.inf))
+    ),
+    "resumed_grantor_reports_at_once": create_memory_bug("P2 I6", keep_recovery_time),
     "report_ignores_grants": PlantedBug("P2 I6", Grantor, "compute_enforced_version", lambda self, _: self.min_version),
     "grant_below_min_version": PlantedBug(
         "P2 I6",

@@ -15,7 +15,14 @@ from expunge.services.ledger import node
 from expunge.services.store import sweeper
 from expunge.storage.metadata import commit_log
 from tests.simulation.checker import ViolationError
-from tests.simulation.cluster import FIRST_GRANTOR_SEED, LONG_LEASE_SECONDS, LONG_LEASE_SEEDS, WORKER_PREDICTOR_SEEDS, Cluster
+from tests.simulation.cluster import (
+    FIRST_GRANTOR_SEED,
+    LONG_LEASE_SECONDS,
+    LONG_LEASE_SEEDS,
+    PROCESS_RESTART_SEEDS,
+    WORKER_PREDICTOR_SEEDS,
+    Cluster,
+)
 from tests.simulation.ensembles import FIRST_ENSEMBLE_SEED
 from tests.simulation.faults import FaultInjector
 from tests.simulation.kernel import World
@@ -84,9 +91,12 @@ def run_seed(seed):
 
 def _run_scenario(world, seed):
     has_ensembles = seed >= FIRST_ENSEMBLE_SEED
-    is_long = seed in LONG_LEASE_SEEDS
+    has_process_restarts = seed in PROCESS_RESTART_SEEDS
+    is_long = seed in LONG_LEASE_SEEDS or (has_process_restarts and seed % 4 == 1)
     is_grantor_seed = FIRST_GRANTOR_SEED <= seed < FIRST_ENSEMBLE_SEED or (is_long and seed % 2 == 1)
-    cluster = Cluster(world, is_grantor_seed, LONG_LEASE_SECONDS * is_long, seed in WORKER_PREDICTOR_SEEDS)
+    is_grantor_seed |= has_process_restarts and seed % 4 != 0
+    has_workers = seed in WORKER_PREDICTOR_SEEDS
+    cluster = Cluster(world, is_grantor_seed, LONG_LEASE_SECONDS * is_long, has_workers, has_process_restarts)
     random = world.random
     check_invariants = cluster.checker.check_invariants
     workload = Workload(cluster)

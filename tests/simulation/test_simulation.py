@@ -15,7 +15,7 @@ from expunge.control.nodes.trainers import TrainerPool
 from expunge.control.scheduling.job_intervals import JobIntervals
 from expunge.control.scheduling.pipelines import JobPipelines
 from tests.simulation.checker import ViolationError
-from tests.simulation.cluster import FIRST_GRANTOR_SEED, LONG_LEASE_SEEDS, WORKER_PREDICTOR_SEEDS
+from tests.simulation.cluster import FIRST_GRANTOR_SEED, LONG_LEASE_SEEDS, PROCESS_RESTART_SEEDS, WORKER_PREDICTOR_SEEDS
 from tests.simulation.ensembles import FIRST_ENSEMBLE_SEED
 from tests.simulation.planted_bugs import PLANTED_BUGS
 from tests.simulation.run import measure_seed
@@ -111,6 +111,11 @@ def test_promises_hold_with_a_long_lease():
 def test_promises_hold_while_most_predictors_are_workers():
     counters = sum((run_seed(seed).checker.counters for seed in WORKER_PREDICTOR_SEEDS[:40]), Counter())
     assert counters.keys() >= {"required answer", "takeover", "unloadable version"}
+
+
+def test_promises_hold_while_grantors_resume_from_their_supervisors_memory():
+    counters = sum((run_seed(seed).checker.counters for seed in PROCESS_RESTART_SEEDS[:GRANTOR_SEED_COUNT]), Counter())
+    assert counters.keys() >= {"grantor resumed from memory", "answer under a long lease", "quorum change", "takeover"}
 
 
 def test_promises_hold_while_ensembles_are_created_promoted_and_deleted():

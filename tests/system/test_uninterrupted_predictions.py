@@ -72,6 +72,28 @@ def test_predictions_continue_while_every_etcd_member_is_frozen(start_cluster, t
         erasure.result().wait_until("purged", WAIT_SECONDS)
 
 
+def test_predictions_return_after_every_grantor_was_killed_without_a_leader(start_cluster):
+    cluster = start_cluster(CONFIG)
+    description = cluster.read_description()
+    urls = description.predictor_urls
+    with cluster.create_client() as client:
+        load_records(client, urls, description.token)
+        first_clean_version = client.erase(["u1"]).wait_until("retrained", WAIT_SECONDS).first_clean_version
+    cluster.signal_processes(signal.SIGSTOP, role="controller")
+    try:
+        old_pids = {item.pid for item in cluster.read_description().grantors}
+        assert len(old_pids) == 3
+        for pid in old_pids:
+            os.kill(pid, signal.SIGKILL)
+        wait_until(lambda: len({item.pid for item in cluster.read_description().grantors} - old_pids) == 3)
+        # A request without a token needs a round, so no lease from before the kill can answer it.
+        wait_until(lambda: all(status == 200 for status, _ in predict_everywhere(urls, description.token)))
+        versions = {version for status, version in predict_everywhere(urls, description.token) if status == 200}
+        assert all(version >= first_clean_version for version in versions)
+    finally:
+        cluster.signal_processes(signal.SIGCONT, role="controller")
+
+
 def test_active_version_is_served_while_nobody_can_load_the_committed_one(start_cluster):
     cluster = start_cluster(CONFIG)
     description = cluster.read_description()

@@ -4,8 +4,8 @@ It starts no thread and loads no plug-in, neither of which survives a fork. It n
 reads its own `Launch` and settings. See journal/decisions/fork-server.md.
 
 Standard input is a Unix socket. A request is one byte with descriptors: the status socket, the child's standard input,
-and the child's output. The status socket receives the child's pid, and later
-its exit status, as one line each. The server exits when standard input closes.
+the child's output, and optionally a memory file (`supervisor_memory.py`). The status socket receives the child's pid,
+and later its exit status, as one line each. The server exits when standard input closes.
 """
 
 import gc
@@ -24,8 +24,9 @@ import msgspec
 from setproctitle import setproctitle
 
 from expunge.config import TrainingSpecification
+from expunge.services.supervisor_memory import DESCRIPTOR_VARIABLE
 
-REQUEST_DESCRIPTOR_COUNT = 3
+REQUEST_DESCRIPTOR_COUNT = 4
 
 
 class Preload(msgspec.Struct, frozen=True):
@@ -65,8 +66,10 @@ def _load_modules(preload: Preload) -> None:
             importlib.import_module("expunge.training.compilation").compile_kernels(preload.specification)
 
 
-def _run_child(input_descriptor: int, output_descriptor: int) -> NoReturn:
+def _run_child(input_descriptor: int, output_descriptor: int, memory_descriptor: int | None = None) -> NoReturn:
     try:
+        if memory_descriptor is not None:
+            os.environ[DESCRIPTOR_VARIABLE] = str(memory_descriptor)
         for source, target in ((input_descriptor, 0), (output_descriptor, 1), (output_descriptor, 2)):
             os.dup2(source, target)
         os.close(input_descriptor)

@@ -100,7 +100,9 @@ class Launcher:
             self._server.wait()
             self._server = None
 
-    async def start_process(self, launch: Launch, input_line: bytes, output_descriptor: int) -> ForkedProcess:
+    async def start_process(
+        self, launch: Launch, input_line: bytes, output_descriptor: int, memory_descriptor: int | None = None
+    ) -> ForkedProcess:
         """Run `launch` with `input_line` on its standard input, which stays open until it exits, or raise OSError."""
         if self._server is None or self._server.poll() is not None:
             self._start_server()
@@ -109,6 +111,7 @@ class Launcher:
                 status, _, remote_status = await _open_channel(writers, remote_ends)
                 channel, channel_writer, remote_channel = await _open_channel(writers, remote_ends)
                 request = [remote_status, remote_channel, output_descriptor]
+                request += [] if memory_descriptor is None else [memory_descriptor]
                 socket.send_fds(self._requests, [b"\n"], request)
             if not (pid_line := await self._read_pid_line(status)):
                 raise ChildProcessError(f"the fork server ended before it started {launch.label}")

@@ -56,6 +56,13 @@ class LeaseClock:
         self.read_time()
         return self._skipped_seconds
 
+    def get_state(self) -> tuple[float, float, float]:
+        return self._wall_clock_offset, self._hardware_clock_offset, self._skipped_seconds
+
+    def restore_state(self, state: tuple[float, float, float]) -> None:
+        """Continue the clock of an earlier process of this boot, so that the steps since `state` count too."""
+        self._wall_clock_offset, self._hardware_clock_offset, self._skipped_seconds = state
+
     def read_hardware_clock_offset(self) -> float | None:
         """Return None if the machine has no hardware clock. The read can block for milliseconds."""
         with contextlib.suppress(OSError):

@@ -68,6 +68,13 @@ class PauseDetector:
         else:
             self._pause_time = max(self._pause_time, start_time)
 
+    def get_state(self) -> tuple[float, ...]:
+        return self.allowed_seconds, self._last_time, self._pause_time, self._resume_time, self._waited_seconds
+
+    def restore_state(self, state: tuple[float, ...]) -> None:
+        """Continue from an earlier process with the same clock. The time since `state` counts as a pause."""
+        self.allowed_seconds, self._last_time, self._pause_time, self._resume_time, self._waited_seconds = state
+
     async def follow_clock(self) -> None:
         """Run until cancelled."""
         while True:

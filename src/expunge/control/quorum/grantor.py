@@ -7,13 +7,15 @@ I6: `enforced_version` is a version below which this grantor has no unexpired gr
 I7: a predictor applies a version only after a majority has raised `max_version` to it.
 P6: no grant outlasts the countdown, which is that of the earliest erasure that `min_version` does not enforce.
 
-Both versions only rise, and a restart loses them. Only a leader that has just committed knows an upper bound of what
-was lost, so a grantor answers nothing until it has heard from one. Its peers, a disk, the metadata store and a deposed
-leader may all be behind (journal/decisions/leases-from-memory.md).
+Both versions only rise. A process that its supervisor restarts resumes from its predecessor's `GrantorState`, and is
+then like one that was paused. The restart of a node loses that state. Only a leader that has just committed knows an
+upper bound of what was lost, so the grantor answers nothing until it has heard from one. Its peers, a disk, the
+metadata store and a deposed leader may all be behind (journal/decisions/leases-from-memory.md).
 """
 
 import math
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from expunge.errors import UnavailableError
 from expunge.formats import EPOCH_SHIFT, Message
@@ -50,6 +52,16 @@ class RenewLease(Request[LeaseReply], frozen=True):
     is_long: bool = False
 
 
+class GrantorState(NamedTuple):
+    """Everything but the grants. Each change must be saved before the next reply or poll is sent."""
+
+    update: GrantorUpdate | None
+    min_version: int
+    max_version: int
+    recovery_time: float
+    countdown_end_time: float
+
+
 @dataclass(slots=True)
 class _Grant:
     confirmed_version: int
@@ -74,6 +86,16 @@ class Grantor:
         self._countdown_end_time = math.inf
         self._grants: dict[str, _Grant] = {}
         self._needs_current_leader = True
+
+    def get_state(self) -> GrantorState:
+        return GrantorState(
+            self.update, self.min_version, self.max_version, self._recovery_time, self._countdown_end_time
+        )
+
+    def restore_state(self, state: GrantorState) -> None:
+        """Call this first, with the last state of a predecessor that had the same clock and the same settings."""
+        self.update, self.min_version, self.max_version, recovery_time, self._countdown_end_time = state
+        self._recovery_time = max(recovery_time, self._start_time + compute_retention_seconds(self._max_lease_seconds))
 
     # The leader
 
@@ -170,10 +192,9 @@ class Grantor:
         grant = self._grants.get(request.predictor_id)
         # A known predictor may have heard from the leader sooner than this grantor. An unknown one that already uses
         # a higher version may have outlived another cluster, and its proposal would then stop every other predictor.
-        if grant is None and request.confirmed_version > update.committed_version:
+        if grant is None and request.confirmed_version > (version := max(update.committed_version, self.max_version)):
             raise UnavailableError(
-                f"the grantor of {self._node_name} knows no version above {update.committed_version}:"
-                f" {request.confirmed_version=}"
+                f"the grantor of {self._node_name} knows no version above {version}: {request.confirmed_version=}"
             )
         self.max_version = max(self.max_version, request.proposed_version)
         # A shorter rest would probably end before the check does, and a predictor would resume only to stop again.

@@ -11,19 +11,21 @@ import time
 from collections.abc import Awaitable
 from pathlib import Path
 
+from msgspec import Struct, msgpack
 from msgspec.structs import replace
 
 from expunge.config import NodeConfig, ProcessSettings
-from expunge.control.quorum.grantor import Grantor, LeaseReply, RenewLease
+from expunge.control.quorum.grantor import Grantor, GrantorState, LeaseReply, RenewLease
 from expunge.errors import ArchiveUnreadableError, ExpungeError, RolledBackError, UnavailableError
 from expunge.protocol import GrantorReport, GrantorUpdate, PollGrantor, Reply, Request
 from expunge.services.clock import LEASE_CLOCK, follow_hardware_clock, read_clock
 from expunge.services.grantor.client import RenewLeases
 from expunge.services.leader_client import LeaderCaller, LeaderClient
 from expunge.services.pacing import MIN_DELAY_SECONDS
-from expunge.services.pauses import PauseDetector
+from expunge.services.pauses import READ_INTERVAL_SECONDS, PauseDetector
 from expunge.services.store.concurrency import run_until_stopped
 from expunge.services.store.node_directory import find_node_disk_id
+from expunge.services.supervisor_memory import SupervisorMemory, find_supervisor_memory
 from expunge.storage.quorum_view import QuorumView, open_quorum_view
 from expunge.transport.rpc import RpcPool
 from expunge.transport.secrets_file import create_internal_pool, create_internal_server
@@ -50,6 +52,15 @@ class RelayGrantorPoll(Request[GrantorUpdate], frozen=True):
     poll: PollGrantor
 
 
+class _SavedState(Struct, frozen=True):
+    """Older values of the fields after `grantor` only make the successor count a pause again."""
+
+    grantor: GrantorState
+    skipped_seconds: float
+    clock: tuple[float, float, float]
+    pauses: tuple[float, ...]
+
+
 def _create_done_future(result: Reply) -> asyncio.Future[Reply]:
     """A handler that returns a future costs no task."""
     future: asyncio.Future[Reply] = asyncio.get_running_loop().create_future()
@@ -59,7 +70,12 @@ def _create_done_future(result: Reply) -> asyncio.Future[Reply]:
 
 class GrantorService:
     def __init__(
-        self, node_name: str, lease_seconds: float, leader: LeaderCaller, long_lease_seconds: float = 0
+        self,
+        node_name: str,
+        lease_seconds: float,
+        leader: LeaderCaller,
+        long_lease_seconds: float = 0,
+        memory: SupervisorMemory | None = None,
     ) -> None:
         self._grantor = Grantor(node_name, lease_seconds, read_clock(), long_lease_seconds)
         self._lease_seconds = lease_seconds
@@ -74,6 +90,30 @@ class GrantorService:
         self._may_have_changed = asyncio.Event()
         self._skipped_seconds = LEASE_CLOCK.read_skipped_seconds()
         self._pauses = PauseDetector()
+        self._memory = memory
+        if memory and (value := memory.read_value()):
+            self._restore_state(msgpack.decode(value, type=_SavedState))
+        self._saved_max_version = self._grantor.max_version
+
+    def _restore_state(self, state: _SavedState) -> None:
+        self._grantor.restore_state(state.grantor)
+        self._skipped_seconds = state.skipped_seconds
+        LEASE_CLOCK.restore_state(state.clock)
+        self._pauses.restore_state(state.pauses)
+
+    def _save_state(self) -> None:
+        state = self._grantor.get_state()
+        if self._memory:
+            saved = _SavedState(state, self._skipped_seconds, LEASE_CLOCK.get_state(), self._pauses.get_state())
+            self._memory.write_value(msgpack.encode(saved))
+        self._saved_max_version = state.max_version
+
+    async def _follow_clock(self) -> None:
+        """Without these writes, a successor would take all time since the last change for a pause."""
+        while True:
+            await asyncio.sleep(READ_INTERVAL_SECONDS)
+            self._pauses.read_time()
+            self._save_state()
 
     def renew_lease(self, request: RenewLease) -> asyncio.Future[LeaseReply]:
         self._count_pauses()
@@ -92,6 +132,8 @@ class GrantorService:
 
     def _renew_lease(self, request: RenewLease, now: float, unchecked_seconds: float) -> LeaseReply:
         reply = self._grantor.renew_lease(request, now, unchecked_seconds)
+        if self._grantor.max_version != self._saved_max_version:
+            self._save_state()
         if request.confirmed_version > self._report.enforced_version < self._grantor.min_version:
             self._may_have_changed.set()
         return reply
@@ -99,14 +141,16 @@ class GrantorService:
     def _count_pauses(self) -> float:
         """Subtract any new pause of the machine from the countdown, and return the sum of all pauses."""
         previous_seconds, self._skipped_seconds = self._skipped_seconds, LEASE_CLOCK.read_skipped_seconds()
-        self._grantor.shorten_countdown(self._skipped_seconds - previous_seconds)
+        if self._skipped_seconds != previous_seconds:
+            self._grantor.shorten_countdown(self._skipped_seconds - previous_seconds)
+            self._save_state()
         return self._skipped_seconds
 
     async def follow_leader(self) -> None:
         """Run until cancelled. A new report starts a new poll at once, because an acknowledgment waits for it."""
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(follow_hardware_clock())
-            tasks.create_task(self._pauses.follow_clock())
+            tasks.create_task(self._follow_clock())
             tasks.create_task(self._poll_after_pauses(tasks))
             tasks.create_task(self._poll_leader(self._poller_number))
             report_seconds = 0.0
@@ -150,6 +194,7 @@ class GrantorService:
                 # An archive that is merely unreadable is no evidence against the served version.
                 if isinstance(error, RolledBackError) and not isinstance(error, ArchiveUnreadableError):
                     self._grantor.suspend_grants()
+                    self._save_state()
                 await asyncio.sleep(RETRY_DELAY_SECONDS)
         self._may_have_changed.set()
 
@@ -196,6 +241,7 @@ class GrantorService:
         self._pauses.record_check(start_time, update.unchecked_seconds)
         # On the monotonic clock, a poll that was sent before a pause is older than it seems.
         self._grantor.apply_update(poll, sent_time - (self._count_pauses() - skipped_seconds), update, read_clock())
+        self._save_state()
         if self._grantor.update is update and (previous is None or previous.generation != update.generation):
             logger.info("granting leases", extra={"generation": update.generation, "version": update.committed_version})
 
@@ -215,7 +261,11 @@ async def run_grantor(settings: ProcessSettings, stop: asyncio.Event) -> None:
         # The grantor's start time must follow the end of its predecessor, which held the port.
         await server.start(settings.get_listen_host(), node.get_port("grantor"))
         service = GrantorService(
-            node.name, serving.lease_seconds, LeaderClient(pool, settings), serving.long_lease_seconds
+            node.name,
+            serving.lease_seconds,
+            LeaderClient(pool, settings),
+            serving.long_lease_seconds,
+            find_supervisor_memory(),
         )
         # The nodes of `expunge up` share one machine, whose ports admit only one grantor for each.
         jobs = [] if settings.is_local_cluster else [service.follow_disk(Path(settings.node_directory))]
