@@ -39,11 +39,8 @@ def test_check_that_spans_a_pause_counts_as_of_its_start(stalled_seconds):
         assert process.pauses.get_unchecked_seconds() == pytest.approx(0.25 + stalled_seconds)
 
 
-KNOWN_BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/serving-pauses-in-outage.md")
-
-
 @pytest.mark.parametrize(
-    ("running_seconds", "stalled_seconds"), [(0, 1), (0.25, 2.5), pytest.param(2, 4, marks=KNOWN_BUG), (3, 4), (3, 15)]
+    ("running_seconds", "stalled_seconds"), [(0, 1), (0.25, 2.5), (2, 4), (1, 4), (2, 8), (3, 4), (3, 15)]
 )
 def test_repeated_pauses_without_any_check_shorten_no_lease(running_seconds, stalled_seconds):
     process = StallingProcess()
@@ -64,3 +61,12 @@ def test_long_pauses_within_the_allowance_add_up_whatever_an_earlier_pause_has_u
     for _ in range(3):
         process.run_then_stall(0.25, 15)
     assert process.pauses.get_excess_seconds() >= 40
+
+
+def test_each_long_pause_counts_until_a_whole_timeout_has_followed_it():
+    process = StallingProcess()
+    process.run_then_stall(0, 100)
+    assert process.run_then_stall(CHECK_TIMEOUT_SECONDS - 0.25, 50) > 150
+    assert process.run_then_stall(0.25, 0) == pytest.approx(49.75)
+    assert process.run_then_stall(CHECK_TIMEOUT_SECONDS - 0.5, 0) == pytest.approx(52.25)
+    assert process.run_then_stall(0.25, 0) == 0

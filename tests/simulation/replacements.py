@@ -244,6 +244,17 @@ class PausedCluster(SimulatedCluster):
             self._grantor_pauses.record_check(start_time, unchecked_seconds)
 
 
+class StarvedCluster(PausedCluster):
+    """Each pause is above the timeout of a check, and each run between two is below it."""
+
+    async def _pause_repeatedly(self):
+        generator = self._run.random
+        max_running_seconds, max_paused_seconds = generator.choice([0.3, 1, 3]), generator.choice([4, 16])
+        while get_time() < 2 * FAULT_SECONDS:
+            await self._sleep(generator.uniform(0, max_running_seconds), is_grantor=False)
+            self._stall_end_time = self._grantor_stall_end_time = get_time() + generator.uniform(3, max_paused_seconds)
+
+
 class ReplacementRun:
     def __init__(self, seed, original_class=SimulatedCluster, allowed_seconds=0):
         """`allowed_seconds` is the original's `GrantorUpdate.allowed_unchecked_seconds`."""

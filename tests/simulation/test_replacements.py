@@ -10,7 +10,7 @@ from expunge.services.controller import incarnation
 from expunge.services.controller.archive_client import ArchiveSession
 from expunge.storage.archive import claims, location, records
 from tests.simulation.checker import ViolationError
-from tests.simulation.replacements import PausedCluster, ReplacementRun
+from tests.simulation.replacements import PausedCluster, ReplacementRun, StarvedCluster
 
 SEED_COUNT = 100
 # About 5% of the seeds show the rarest planted bug of a pause, and which ones depends on every await of the check.
@@ -69,6 +69,14 @@ def test_paused_original_with_an_allowance_serves_no_erased_user(monkeypatch):
     for seed in range(PAUSE_SEED_COUNT):
         print(f"{seed=}")
         run_seed(seed, monkeypatch, PausedCluster, ALLOWED_UNCHECKED_SECONDS, claimed_seconds=ALLOWED_UNCHECKED_SECONDS)
+
+
+def test_starved_original_serves_no_erased_user(monkeypatch):
+    for seed in range(SEED_COUNT):
+        print(f"{seed=}")
+        run_seed(
+            seed, monkeypatch, StarvedCluster, ALLOWED_UNCHECKED_SECONDS, claimed_seconds=ALLOWED_UNCHECKED_SECONDS
+        )
 
 
 def test_replacement_that_ignores_the_allowance_is_found(monkeypatch):

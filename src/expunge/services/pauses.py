@@ -8,6 +8,8 @@ replacement also waits for an allowance of such time, and any excess is deducted
 import asyncio
 import math
 from collections.abc import Callable
+from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from expunge.services.clock import read_lease_clock
 
@@ -18,40 +20,61 @@ READ_INTERVAL_SECONDS = 0.25
 CHECK_TIMEOUT_SECONDS = 3
 
 
+class _Pause(NamedTuple):
+    start_time: float
+    # The value of `PauseState.running_seconds` at which the pause no longer counts.
+    timeout_seconds: float
+
+
+@dataclass(slots=True)
+class PauseState:
+    last_time: float
+    # The end of the last pause.
+    resume_time: float = -math.inf
+    running_seconds: float = 0.0
+    # The pauses that no check has followed, oldest first. Each that is longer than the timeout has its own, because the
+    # running time before it says nothing about a replacement within it.
+    pauses: list[_Pause] = field(default_factory=list)
+    # The last timeout has ended without a check, so short pauses do not count.
+    is_cut_off: bool = False
+
+
 class PauseDetector:
     def __init__(self, read_time: Callable[[], float] = read_lease_clock) -> None:
         # Set at the end of each pause, for the task that starts the check.
         self.has_resumed = asyncio.Event()
         # See `GrantorUpdate.allowed_unchecked_seconds`.
         self.allowed_seconds = 0.0
+        # A later process with the same clock may continue from this. The time between them then counts as a pause.
+        self.state = PauseState(read_time())
         self._read_time = read_time
-        self._last_time = read_time()
-        # The start of the first pause that no check has followed, and the end of the last one.
-        self._pause_time, self._resume_time = math.inf, -math.inf
-        # The running time without a check since that start. From the timeout on, the cluster counts as cut off.
-        self._waited_seconds = 0.0
 
     def read_time(self) -> float:
-        now = self._read_time()
-        if (gap_seconds := now - self._last_time) <= MAX_GAP_SECONDS:
-            self._waited_seconds += gap_seconds if self._pause_time < math.inf else 0
+        now, state = self._read_time(), self.state
+        if (gap_seconds := now - state.last_time) <= MAX_GAP_SECONDS:
+            state.running_seconds += gap_seconds
         else:
             # Short pauses in a row share one timeout, or a starved process would never reach it. It may have run for
             # one interval of each gap, and for no other time.
-            if gap_seconds > CHECK_TIMEOUT_SECONDS:
-                self._waited_seconds = 0
-            elif self._pause_time < math.inf:
-                self._waited_seconds += READ_INTERVAL_SECONDS
-            self._pause_time, self._resume_time = min(self._pause_time, self._last_time + MAX_GAP_SECONDS), now
+            if gap_seconds > CHECK_TIMEOUT_SECONDS or not (state.pauses or state.is_cut_off):
+                state.pauses.append(self._create_pause(state.last_time + MAX_GAP_SECONDS))
+            else:
+                state.running_seconds += READ_INTERVAL_SECONDS
+            state.resume_time = now
             self.has_resumed.set()
-        if self._waited_seconds >= CHECK_TIMEOUT_SECONDS:
-            self._pause_time = math.inf
-        self._last_time = now
+        while state.pauses and state.running_seconds >= state.pauses[0].timeout_seconds:
+            del state.pauses[0]
+            state.is_cut_off = True
+        state.last_time = now
         return now
 
+    def _create_pause(self, start_time: float) -> _Pause:
+        return _Pause(start_time, self.state.running_seconds + CHECK_TIMEOUT_SECONDS)
+
     def get_unchecked_seconds(self) -> float:
-        """Return the time since the start of a pause that no check has followed, or 0."""
-        return max(0.0, self.read_time() - self._pause_time)
+        """Return the time since the start of the first pause that no check and no timeout has followed, or 0."""
+        now = self.read_time()
+        return max(0.0, now - self.state.pauses[0].start_time) if self.state.pauses else 0.0
 
     def get_excess_seconds(self) -> float:
         """Return the unchecked time for which a replacement does not wait."""
@@ -60,20 +83,14 @@ class PauseDetector:
     def record_check(self, start_time: float, unchecked_seconds: float = 0) -> None:
         """Record a check that began at `start_time`. If another process made it, pass its `get_unchecked_seconds`."""
         self.read_time()
-        self._waited_seconds = 0
+        state = self.state
+        state.is_cut_off = False
         if unchecked_seconds:
-            self._pause_time = start_time - unchecked_seconds
-        elif start_time >= self._resume_time:
-            self._pause_time = math.inf
-        else:
-            self._pause_time = max(self._pause_time, start_time)
-
-    def get_state(self) -> tuple[float, ...]:
-        return self.allowed_seconds, self._last_time, self._pause_time, self._resume_time, self._waited_seconds
-
-    def restore_state(self, state: tuple[float, ...]) -> None:
-        """Continue from an earlier process with the same clock. The time since `state` counts as a pause."""
-        self.allowed_seconds, self._last_time, self._pause_time, self._resume_time, self._waited_seconds = state
+            state.pauses = [self._create_pause(start_time - unchecked_seconds)]
+        elif start_time >= state.resume_time:
+            state.pauses = []
+        elif state.pauses:
+            state.pauses = [self._create_pause(max(state.pauses[0].start_time, start_time))]
 
     async def follow_clock(self) -> None:
         """Run until cancelled."""

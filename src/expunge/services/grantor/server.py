@@ -22,7 +22,7 @@ from expunge.services.clock import LEASE_CLOCK, follow_hardware_clock, read_cloc
 from expunge.services.grantor.client import RenewLeases
 from expunge.services.leader_client import LeaderCaller, LeaderClient
 from expunge.services.pacing import MIN_DELAY_SECONDS
-from expunge.services.pauses import READ_INTERVAL_SECONDS, PauseDetector
+from expunge.services.pauses import READ_INTERVAL_SECONDS, PauseDetector, PauseState
 from expunge.services.store.concurrency import run_until_stopped
 from expunge.services.store.node_directory import find_node_disk_id
 from expunge.services.supervisor_memory import SupervisorMemory, find_supervisor_memory
@@ -58,7 +58,7 @@ class _SavedState(Struct, frozen=True):
     grantor: GrantorState
     skipped_seconds: float
     clock: tuple[float, float, float]
-    pauses: tuple[float, ...]
+    pauses: PauseState
 
 
 def _create_done_future(result: Reply) -> asyncio.Future[Reply]:
@@ -99,12 +99,14 @@ class GrantorService:
         self._grantor.restore_state(state.grantor)
         self._skipped_seconds = state.skipped_seconds
         LEASE_CLOCK.restore_state(state.clock)
-        self._pauses.restore_state(state.pauses)
+        self._pauses.state = state.pauses
+        if update := state.grantor.update:
+            self._pauses.allowed_seconds = update.allowed_unchecked_seconds
 
     def _save_state(self) -> None:
         state = self._grantor.get_state()
         if self._memory:
-            saved = _SavedState(state, self._skipped_seconds, LEASE_CLOCK.get_state(), self._pauses.get_state())
+            saved = _SavedState(state, self._skipped_seconds, LEASE_CLOCK.get_state(), self._pauses.state)
             self._memory.write_value(msgpack.encode(saved))
         self._saved_max_version = state.max_version
 
