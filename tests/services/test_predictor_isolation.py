@@ -13,6 +13,7 @@ import pytest
 
 from expunge.config import EnsembleConfig, ModelConfig
 from expunge.control.quorum.grantor import Grantor
+from expunge.formats import EARLIER_VERSIONS_KEY
 from expunge.models.kernels.aggregation import RULES
 from expunge.models.voter_ensemble import VoterEnsemble
 from expunge.protocol import PollVersion
@@ -232,7 +233,7 @@ async def test_active_version_is_loaded_after_a_later_one(tmp_path: Path, is_kno
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/serving-restarted-grantors.md")
-async def test_predictions_continue_if_two_grantors_restart_without_a_leader(tmp_path):
+async def test_predictions_continue_if_the_nodes_of_two_grantors_restart_without_a_leader(tmp_path):
     async with start_predictor(tmp_path, wait_limits=WaitLimits()) as running:
         plane = running.plane
         plane.is_leader_up = False
@@ -254,6 +255,21 @@ async def test_predictor_starts_without_a_leader_while_the_committed_version_is_
         assert (response := await running.predict_texts()).status == 200
         assert response.parse_json()["version"] == max(grantor.max_version for grantor in plane.grantors.values()) == 1
         plane.activate_version(2, min_version=2)
+        prediction = (await running.predict_texts()).parse_json()
+        assert (prediction["version"], prediction["scores"]) == (2, plane.compute_scores(["free money"]))
+
+
+async def test_predictor_starts_without_a_leader_and_a_peer_although_the_store_lacks_the_active_version(tmp_path):
+    config = create_config()
+    plane = FakeControlPlane(config)
+    plane.grantors = {name: Grantor(name, 30, read_clock() - 60) for name in GRANTOR_NAMES}
+    plane.activate_version(0)
+    plane.commit_version({0: plane.create_model(0)})
+    plane.commit_version({1: plane.create_model(1)}, is_active=False)
+    del plane.values[EARLIER_VERSIONS_KEY]
+    plane.is_leader_up = False
+    async with start_predictor(tmp_path, config, plane, waits_for_lease=False) as running:
+        await wait_until_async(running.predictor.is_serving)
         prediction = (await running.predict_texts()).parse_json()
         assert (prediction["version"], prediction["scores"]) == (2, plane.compute_scores(["free money"]))
 

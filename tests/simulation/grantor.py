@@ -44,6 +44,8 @@ class GrantorProcess(Process):
         except UnavailableError:
             return
         self.cluster.checker.serving.record_grant(self, reply.granted_seconds)
+        if reply.idle_version:
+            self.cluster.checker.serving.record_idle_reply(self.name, request.predictor_id)
         send_reply(reply)
         if self._poll and self._poll.report.enforced_version < self.grantor.min_version:
             self._report_changes()

@@ -88,7 +88,7 @@ class Predictor(LeaderCaller):
     def _start_round(self):
         round_ = self.lease.start_round(self.lease.get_min_served_version(), self.read_clock())
         self._sent_versions = (round_.request.confirmed_version, round_.request.proposed_version)
-        self.checker.serving.check_proposal(round_.request.proposed_version)
+        self.checker.serving.check_proposal(self, round_.request.proposed_version)
         self._send_to_grantors(round_.request, lambda reply: self._handle_reply(round_, reply))
 
     def _send_to_grantors(self, request, handle_reply):

@@ -9,6 +9,7 @@ import math
 from collections import defaultdict
 
 from expunge.control.quorum.changes import has_majority
+from expunge.control.quorum.lease import NO_VERSION
 from tests.simulation.kernel import CLOCK_RATES, UNIX_START_SECONDS, Process
 
 SAMPLE_INTERVAL_SECONDS = 0.15
@@ -30,6 +31,8 @@ class ServingChecker:
         self._contact_loss_times = defaultdict(lambda: self._world.time)
         # By grantor process, when its last grant ends for a predictor with the slowest clock.
         self._grant_end_times = defaultdict(float)
+        # By predictor id, the grantors that have told it that they have no grant.
+        self._idle_grantor_names = defaultdict(set)
         self._process = Process(self._world, "serving-checker")
         del self._world.processes[self._process.name]  # No fault affects it.
         self._world.schedule_event(0, self._process, self._sample_predictors)
@@ -103,7 +106,19 @@ class ServingChecker:
         if holder_count < other_count and not self._is_deadline_near():
             raise self._error_type("availability", f"{version=} is activated with {holder_count=}, {other_count=}")
 
-    def check_proposal(self, version):
+    def record_idle_reply(self, grantor_name, predictor_id):
+        for other in self._cluster.predictors.values():
+            if other.is_alive and other.read_clock() < other.grant_end_times.get(grantor_name, 0):
+                raise self._error_type("availability", f"{grantor_name} is idle, although {other.name} has its grant")
+        self._idle_grantor_names[predictor_id].add(grantor_name)
+
+    def check_proposal(self, predictor, version):
+        lease = predictor.lease
+        is_starting = lease.applied_version == lease.active_version == NO_VERSION
+        is_idle = 2 * len(self._idle_grantor_names[lease.predictor_id]) > min(len(self._cluster.names["grantor"]), 3)
+        if is_starting and is_idle and version > max(self.active_version, self.forced_version):
+            self.forced_version = version
+            self._cluster.checker.counters["inactive version proposed to idle grantors"] += 1
         if version > max(self.active_version, self.forced_version):
             raise self._error_type("availability", f"a predictor makes the others wait for the inactive {version=}")
 

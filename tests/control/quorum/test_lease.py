@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from expunge.control.quorum.grantor import Grantor, LeaseReply, RenewLease
-from expunge.control.quorum.lease import Lease
+from expunge.control.quorum.lease import NO_VERSION, Lease
 from expunge.errors import InvariantError, UnavailableError
 from expunge.formats import EPOCH_SHIFT
 from expunge.protocol import GrantorUpdate
@@ -172,3 +172,27 @@ def test_promise_is_confirmed_extends_no_lease_and_is_kept_before_the_next():
     lease.apply_version(2)
     assert lease.can_answer(1, 0, 4)
     assert lease.promise_min_version()
+
+
+def test_starting_predictor_proposes_an_inactive_version_only_once_no_other_has_a_lease():
+    grantors = [Grantor(name, 5, 0) for name in NAMES[:2]]
+    for grantor in grantors:
+        send_update(grantor, 0)
+    lease = Lease("starting", 5)
+
+    def select_proposal_after_round(now):
+        round_ = lease.start_round(lease.applied_version, now)
+        for grantor in grantors:
+            lease.record_reply(round_, grantor.renew_lease(round_.request, now), now)
+        return lease.select_proposal()
+
+    lease.record_load(2)
+    lease.record_load(3)
+    # A predecessor's grant may still run.
+    assert select_proposal_after_round(5) == NO_VERSION
+    assert grantors[0].renew_lease(RenewLease("serving", 1, 1), 6).granted_seconds
+    assert select_proposal_after_round(11) == NO_VERSION
+    # The grantors know of version 1, so no leader can have committed version 3.
+    assert select_proposal_after_round(12) == 2
+    lease.record_activation(1)
+    assert lease.select_proposal() == NO_VERSION

@@ -1,9 +1,6 @@
-"""The metadata store has every version that a predictor may need to start without a leader."""
-
-import pytest
+"""The metadata store has the versions that a leader may have activated, for a predictor that starts without one."""
 
 from expunge.control.versions import tracker as versions
-from expunge.control.versions.activation import VersionActivator
 from expunge.formats import EARLIER_VERSIONS_KEY
 from expunge.services.predictor.page_reader import read_version_pages
 from tests.storage.metadata.test_commit_log import FaultyStore
@@ -59,20 +56,3 @@ async def test_earlier_versions_are_omitted_from_a_large_transaction(monkeypatch
     store, active, committed = commit_inactive_versions(monkeypatch)
     assert EARLIER_VERSIONS_KEY not in store.values
     assert await read_version_pages(store, [0], active.version) == committed
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/serving-store-lacks-active-version.md")
-async def test_store_has_the_active_version_after_a_failover(monkeypatch):
-    driver = ControlDriver()
-    active_version = driver.poll_version().applied_version
-    driver.erase(0)
-    # A leader that expects no predictor activates the committed version at once.
-    monkeypatch.setattr(
-        "expunge.control.machine.VersionActivator", lambda predictors, _, now: VersionActivator(predictors, 1, now)
-    )
-    driver.replace_leader()
-    store = create_serving_store(monkeypatch, driver.machine)
-    driver.poll_version(active_version)
-    driver.erase(1)
-    header, _ = await read_version_pages(store, [0], active_version)
-    assert header.version == active_version

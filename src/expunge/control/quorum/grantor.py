@@ -40,6 +40,8 @@ class LeaseReply(Message, frozen=True):
     granted_seconds: float
     # See `GrantorUpdate.cluster_id`.
     cluster_id: bytes = b""
+    # While this grantor has no unexpired grant, the highest version that a leader may have committed. Otherwise 0.
+    idle_version: int = 0
 
 
 class RenewLease(Request[LeaseReply], frozen=True):
@@ -85,6 +87,7 @@ class Grantor:
         self._recovery_time = math.inf
         self._countdown_end_time = math.inf
         self._grants: dict[str, _Grant] = {}
+        self._last_expiry_time = -math.inf
         self._needs_current_leader = True
 
     def get_state(self) -> GrantorState:
@@ -205,6 +208,7 @@ class Grantor:
             if grant is None:
                 grant = self._grants[request.predictor_id] = _Grant(request.confirmed_version, now)
             grant.expiry_time = max(grant.expiry_time, now + compute_retention_seconds(granted_seconds))
+            self._last_expiry_time = max(self._last_expiry_time, grant.expiry_time)
         if grant is not None:
             grant.confirmed_version = max(grant.confirmed_version, request.confirmed_version)
         return LeaseReply(
@@ -215,7 +219,12 @@ class Grantor:
             self.max_version,
             granted_seconds,
             update.cluster_id,
+            # The last leader may have stopped between a commit and its update.
+            update.committed_version + 1 if self.is_idle(now) else 0,
         )
+
+    def is_idle(self, now: float) -> bool:
+        return now >= self._last_expiry_time and now >= self._recovery_time
 
     def compute_granted_seconds(self, request: RenewLease, now: float) -> float:
         if request.confirmed_version < self.min_version:

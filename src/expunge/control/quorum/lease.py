@@ -9,7 +9,8 @@ I7: a version is applied only once a majority has it as its `max_version`, or a 
     earlier reply had a higher version.
 
 A proposal makes every other predictor's requests wait for that version. So a predictor proposes only a version that
-the leader has activated (`activation.py`), or that the grantors already require.
+the leader has activated (`activation.py`), or that the grantors already require. The exception is a predictor that
+starts without a leader and lacks that version. It proposes a later committed one once no predictor has a lease.
 
 I6: a predictor may *promise* a version that it has not loaded. It confirms that version, so that no acknowledgment
     waits for its load, and answers nothing until it has applied it (journal/decisions/acknowledgment-path.md).
@@ -62,6 +63,8 @@ class Lease:
         self.started_round_number = self.answered_round_number = 0
         self.expires_at = -math.inf
         self._permitted_version = NO_VERSION
+        # The `LeaseReply.idle_version` of the majority in the latest round.
+        self._idle_version = 0
         self._checked_round_number = 0
         # By a required version that is not yet applied, the latest round that found it.
         self._pending_checks: dict[int, int] = {}
@@ -85,7 +88,10 @@ class Lease:
         return max(self.active_version, self.required_version)
 
     def select_proposal(self) -> int:
-        return self._find_loaded_version(self.get_target_version())
+        version = self._find_loaded_version(self.get_target_version())
+        if version == NO_VERSION == self.active_version:
+            return self._find_loaded_version(self._idle_version)
+        return version
 
     def select_applicable_version(self) -> int:
         """Return the highest version that `apply_version` may get now. It is the applied one if there is no other."""
@@ -150,6 +156,8 @@ class Lease:
             self.answered_round_number, self._is_refused = round_.number, not granted_seconds
             self.required_version = max_versions[size - 1]
             self.min_version = sorted([item.min_version for item in replies])[size - 1]
+            if self.applied_version == NO_VERSION:
+                self._idle_version = sorted([item.idle_version for item in replies])[-size]
         return True
 
     def select_replies(self, round_: Round, reply: LeaseReply) -> list[LeaseReply]:
