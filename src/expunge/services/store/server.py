@@ -15,6 +15,7 @@ from expunge.config import ProcessSettings
 from expunge.control.erasure.purge import compute_poll_pause_seconds
 from expunge.control.state.deltas import apply_view_delta, compute_list_digest
 from expunge.errors import ConflictError, ForbiddenError, InvalidInputError, StateChangedError, UnavailableError
+from expunge.formats import is_model_key
 from expunge.protocol import PollSweep, Request, SweepView
 from expunge.services.address_check import find_start_ids
 from expunge.services.bases.server import BaseServer
@@ -30,6 +31,7 @@ from expunge.services.store.concurrency import repeat_forever, run_until_stopped
 from expunge.services.store.directory import ObjectDirectory
 from expunge.services.store.drainer import Drainer
 from expunge.services.store.identity_copy import write_bucket_identity
+from expunge.services.store.model_copies import ModelCopier
 from expunge.services.store.node_directory import (
     DISK_LIST_FILE_NAME,
     DirectoryReplacedError,
@@ -104,6 +106,7 @@ class Store:
         self._service = ObjectService(
             node.name, self._disk_id, self._directory, self._objects, self._repairer.record_lost_key, options
         )
+        self._model_copier = ModelCopier(node.name, self._directory, self._references, self._objects)
         self._drainer = Drainer(self._directory, self._references, pool, holds_replicas=cluster.s3 is None)
         self._repair_task: asyncio.Task[None] | None = None
         self._is_draining = False
@@ -228,6 +231,8 @@ class Store:
             tasks.create_task(repeat_forever(step, self._options.repair_interval_seconds))
         scrub = functools.partial(scrub_bucket, self._settings.node.name, self._references, self._objects)
         tasks.create_task(repeat_forever(scrub, self._options.scrub_pause_seconds))
+        copy_interval_seconds = max(self._options.repair_interval_seconds, self._options.write_delay_seconds / 2)
+        tasks.create_task(repeat_forever(self._model_copier.fetch_owned_models, copy_interval_seconds))
 
     async def _claim_prefix(self) -> None:
         assert self._prefix_claim is not None
@@ -240,6 +245,8 @@ class Store:
             except InvalidInputError as error:  # The supervisor stops this node, and the caller tries another store.
                 raise UnavailableError(str(error)) from error
         await directory.upload_object(request)
+        if is_model_key(request.reference.key):
+            await self._model_copier.keep_uploaded_model(request.reference, request.data)
 
     async def _record_suspect_key(self, directory: BucketDirectory, request: ReportCorruptCopy) -> None:
         self._directory.invalidate_copy(request.key)
