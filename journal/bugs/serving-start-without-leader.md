@@ -32,7 +32,7 @@ so one restart could stop them all.
 A version's transaction grows by up to five headers and the voters that differ. The key is omitted if it and the changed
 pages exceed 1 MiB, which takes several thousand changed shards. A new leader does not know its predecessor's active
 version, so it retains none before its first activation. If every controller stops in either state, a starting predictor
-[still waits for a leader](serving-store-lacks-active-version.md).
+[waited for a leader](serving-store-lacks-active-version.md).
 
 ## Tests
 
