@@ -5,6 +5,8 @@ import logging
 import os
 import shutil
 import signal
+import sys
+import weakref
 from abc import ABC, abstractmethod
 from collections.abc import Callable
 from contextlib import suppress
@@ -20,6 +22,7 @@ from expunge.cluster.fork_server import Launch, Preload
 from expunge.cluster.launcher import ForkedProcess, Launcher
 from expunge.cluster.ports import list_services
 from expunge.config import Config, ProcessSettings, TrainingSpecification
+from expunge.models.memory_files import create_memory_descriptor
 from expunge.transport.secrets_file import get_secrets
 from expunge.transport.tls_identity import list_credentials
 
@@ -141,6 +144,11 @@ class SupervisedRole(SupervisedProcess):
         super().__init__(settings, group_id, on_pid_change)
         self._launcher = launcher
         self._port_reports: set[bytes] = set()
+        # Only the processes of this object share it, so they all have the same settings (`supervisor_memory.py`).
+        self._memory_descriptor: int | None = None
+        if settings.role == "grantor" and sys.platform == "linux":
+            self._memory_descriptor = create_memory_descriptor("expunge-grantor")
+            weakref.finalize(self, os.close, self._memory_descriptor)
 
     async def is_listening(self) -> bool:
         reports = {b"%d\n" % self.settings.node.get_port(service) for service in list_services(self.settings)[:1]}
@@ -155,7 +163,7 @@ class SupervisedRole(SupervisedProcess):
         settings = msgspec.structs.replace(self.settings, secrets=get_secrets(self.settings), credentials=credentials)
         with self._open_log() as log_file:
             self._process = process = await self._launcher.start_process(
-                launch, msgspec.json.encode(settings), log_file.fileno()
+                launch, msgspec.json.encode(settings), log_file.fileno(), self._memory_descriptor
             )
         self._on_pid_change()
         # The channel is reset if the process was killed before it had read its settings.
