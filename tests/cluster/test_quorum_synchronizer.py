@@ -12,6 +12,7 @@ from cryptography import x509
 from msgspec.structs import replace
 
 from expunge.cluster.bucket_confirmation import BucketConfirmer
+from expunge.cluster.clean_stops import CleanStopClient
 from expunge.cluster.credentials import generate_secrets, write_secrets
 from expunge.cluster.deployment import Deployment, resolve_node_deployment, store_deployment, write_quorum_file
 from expunge.cluster.ports import reserve_ports
@@ -267,7 +268,11 @@ async def test_empty_node_ignores_a_copy_on_a_proposed_member(tmp_path, sender_i
         write_quorum_file(sender, Quorum(1, (nodes[3], *nodes[5:]), incarnation=ORIGINAL))
         synchronizer, sender_synchronizer = QuorumSynchronizer(deployment), QuorumSynchronizer(sender)
         confirmer = BucketConfirmer(sender, sender_synchronizer)
-        async with serve_supervisor_port(sender, nodes[3], sender_synchronizer, confirmer, {}.get), synchronizer.pool:
+        clean_stops = CleanStopClient(sender, sender_synchronizer)
+        async with (
+            serve_supervisor_port(sender, nodes[3], sender_synchronizer, confirmer, clean_stops, {}.get),
+            synchronizer.pool,
+        ):
             await synchronizer._try_bootstrap()
             refusal = synchronizer.pool.find_refusal(nodes, "supervisor") or ""
         assert (synchronizer.quorum.is_bootstrapped(), "[cluster] id" in refusal) == (is_joined, not is_joined)

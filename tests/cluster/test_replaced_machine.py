@@ -6,6 +6,7 @@ from contextlib import AsyncExitStack
 import pytest
 
 from expunge.cluster.bucket_confirmation import BucketConfirmer
+from expunge.cluster.clean_stops import CleanStopClient
 from expunge.cluster.credentials import generate_secrets, write_secrets
 from expunge.cluster.deployment import resolve_node_deployment
 from expunge.cluster.etcd.join import check_address_is_own
@@ -27,7 +28,10 @@ async def test_only_the_machine_that_its_peers_reach_may_rejoin_etcd(tmp_path):
             synchronizer = QuorumSynchronizer(deployment)
             await stack.enter_async_context(synchronizer.pool)
             confirmer, node = BucketConfirmer(deployment, synchronizer), deployment.get_own_node()
-            await stack.enter_async_context(serve_supervisor_port(deployment, node, synchronizer, confirmer, {}.get))
+            clean_stops = CleanStopClient(deployment, synchronizer)
+            await stack.enter_async_context(
+                serve_supervisor_port(deployment, node, synchronizer, confirmer, clean_stops, {}.get)
+            )
         await check_address_is_own(deployment.list_processes()[0], synchronizer.quorum, synchronizer.pool)
         replaced = dataclasses.replace(deployment, start_id="replaced-machine")
         with pytest.raises(UnavailableError, match="another machine"):

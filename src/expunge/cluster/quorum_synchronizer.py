@@ -124,10 +124,13 @@ class QuorumSynchronizer:
             raise ForbiddenError(f"none of the members {quorum.members} is in this node's quorum or configuration")
         await self._adopt_peer_quorum(select_newest_quorum(self.quorum, [quorum]))
 
-    async def declare_disk_current(self, request: DeclareDiskCurrent) -> None:
+    async def trust_disk(self) -> None:
         async with self._file_lock:
             await self._write_file(self.quorum, is_trusted=True)
             self.is_disk_declared_current = True
+
+    async def declare_disk_current(self, request: DeclareDiskCurrent) -> None:
+        await self.trust_disk()
         logger.warning("`expunge quorum resume` has declared this disk current")
 
     async def exchange_quorum(self, nodes: Iterable[NodeConfig]) -> dict[NodeConfig, Quorum]:

@@ -17,6 +17,7 @@ import msgspec
 from expunge.client.description import DESCRIPTION_FILE_NAME, ClusterDescription, ProcessDescription
 from expunge.cluster.archive_location import check_archive_location
 from expunge.cluster.bucket_confirmation import BucketConfirmer
+from expunge.cluster.clean_stops import CleanStopClient
 from expunge.cluster.defaults import fetch_leader_identity, wait_for_cluster_identity
 from expunge.cluster.dependencies import retry_until_available
 from expunge.cluster.deployment import Deployment, read_model_version, read_stored_cluster
@@ -62,6 +63,7 @@ class Supervisor:
         self._etcd_members: dict[NodeConfig, ManagedEtcd] = {}
         self._synchronizer = QuorumSynchronizer(deployment)
         self._bucket_confirmer = BucketConfirmer(deployment, self._synchronizer)
+        self._clean_stops = CleanStopClient(deployment, self._synchronizer)
         self._secrets = deployment.watch_secrets()
         self._description_changed = asyncio.Event()
 
@@ -74,12 +76,19 @@ class Supervisor:
             servers.push_async_callback(self._synchronizer.pool.close)
             for node in self._list_served_nodes():
                 server = serve_supervisor_port(
-                    self._deployment, node, self._synchronizer, self._bucket_confirmer, self._etcd_members.get
+                    self._deployment,
+                    node,
+                    self._synchronizer,
+                    self._bucket_confirmer,
+                    self._clean_stops,
+                    self._etcd_members.get,
                 )
                 await servers.enter_async_context(server)
             await servers.enter_async_context(self._bucket_confirmer)
+            await self._clean_stops.claim_last_stop()
             jobs = [self._bucket_confirmer.repeat_checks(), self._rotate_logs(), self._follow_secrets()]
             jobs.append(follow_files(*watch_identities(self._deployment.config.cluster)))
+            jobs.append(self._clean_stops.revoke_last_stop())
             if self._deployment.node_name is not None:
                 jobs.append(self._synchronizer.follow_peers())
             sqlite_path = self._deployment.get_sqlite_path()
@@ -100,6 +109,9 @@ class Supervisor:
             finally:
                 group.kill_members()
                 await servers.aclose()
+            await self._clean_stops.record_stop(
+                any(member.has_current_disk() for member in self._etcd_members.values())
+            )
 
     async def maintain_description(self, on_ready: Callable[[ClusterDescription], None]) -> None:
         """Keep `cluster.json` current until this task is cancelled."""

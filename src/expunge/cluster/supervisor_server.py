@@ -6,6 +6,7 @@ from contextlib import asynccontextmanager
 from typing import TYPE_CHECKING
 
 from expunge.cluster.bucket_confirmation import BucketConfirmer
+from expunge.cluster.clean_stops import ClaimCleanStop, CleanStopClient, RecordCleanStop, StopWitness
 from expunge.cluster.deployment import Deployment
 from expunge.cluster.etcd.start_counters import ExchangeCounter, GetMemberState
 from expunge.cluster.peer_reports import ExchangePeerReport, PeerReport, create_peer_report
@@ -28,6 +29,7 @@ async def serve_supervisor_port(
     node: NodeConfig,
     synchronizer: QuorumSynchronizer,
     bucket_confirmer: BucketConfirmer,
+    clean_stops: CleanStopClient,
     find_etcd: Callable[[NodeConfig], "ManagedEtcd | None"],
 ) -> AsyncIterator[None]:
     def get_etcd() -> "ManagedEtcd":
@@ -39,6 +41,10 @@ async def serve_supervisor_port(
         await synchronizer.receive_quorum(request.quorum)
         etcd = find_etcd(node)
         return SupervisorReport(node.name, synchronizer.quorum, etcd.wait_reason if etcd else None, deployment.start_id)
+
+    async def exchange_counter(request: ExchangeCounter) -> int:
+        witness.exchange_count += 1
+        return await get_etcd().counters.handle_exchange(request)
 
     async def find_start_id(request: FindStartId) -> str:
         async with deployment.create_internal_pool() as pool:
@@ -75,7 +81,7 @@ async def serve_supervisor_port(
             claims_etcd_restart=restarts is not None and restarts.has_claim,
         )
 
-    secrets = deployment.watch_secrets()
+    secrets, witness = deployment.watch_secrets(), StopWitness(node, synchronizer.pool)
     server = RpcServer(
         watch_accepted_tokens(secrets),
         deployment.config.cluster.tls,
@@ -86,8 +92,10 @@ async def serve_supervisor_port(
             GetStorageReport: get_storage_report,
             GetSecretsState: get_secrets_state,
             **bucket_confirmer.get_handlers(),
-            DeclareDiskCurrent: synchronizer.declare_disk_current,
-            ExchangeCounter: lambda request: get_etcd().counters.handle_exchange(request),
+            DeclareDiskCurrent: clean_stops.declare_disk_current,
+            RecordCleanStop: witness.record_stop,
+            ClaimCleanStop: witness.claim_stop,
+            ExchangeCounter: exchange_counter,
             GetMemberState: lambda _: get_etcd().read_member_state(),
         },
         accepts_host,

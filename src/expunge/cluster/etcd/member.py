@@ -261,6 +261,10 @@ class ManagedEtcd(SupervisedProcess):
                 reason += ", or run `expunge quorum resume` if no running member's disk was rolled back"
             raise UnavailableError(reason)
 
+    def has_current_disk(self) -> bool:
+        """Return whether the member has run under this supervisor, and its directory is the one that it ran with."""
+        return 0 < self.counters.running_counter == self.counters.read_counter()
+
     def _is_disk_trusted(self, counter: int) -> bool:
         is_declared_current = self.settings.trusts_disk or self._synchronizer.is_disk_declared_current
         running_counter = self.counters.running_counter

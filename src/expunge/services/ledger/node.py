@@ -7,6 +7,7 @@ any one peer may lack them, so it first merges as many peers as `control/quorum/
 import asyncio
 import contextlib
 import logging
+import secrets
 import time
 from collections.abc import Callable
 from functools import partial
@@ -30,6 +31,7 @@ from expunge.storage.ledger.protocol import (
     ChangeCursor,
     ChangePage,
     CopyItems,
+    CountPeerMerges,
     GetLedgerReport,
     GetQuorum,
     ItemHeader,
@@ -59,6 +61,7 @@ _ClientRequest = (
     WriteItems | WriteLargeItem | WriteStagedEntry | ListMissingKeys | ReadItems | ReadItemRange | ReadEntries
 )
 
+START_ID_FILE_NAME = "start-id"
 _PEER_TIMEOUT_SECONDS = 5
 _MERGE_INTERVAL_SECONDS = 0.5
 _ENTRY_COPY_DELAY_SECONDS = 0.5
@@ -68,6 +71,14 @@ _CATCH_UP_INTERVAL_SECONDS = 0.05
 # Even a trusted disk waits this long for every peer before it accepts a majority.
 _CATCH_UP_GRACE_SECONDS = 0.5
 _CATCH_UP_WARNING_SECONDS = 10
+
+
+def has_caught_up(start_id_path: Path, start_id: str) -> bool:
+    """Return whether the ledger of `start_id_path` has caught up with its peers under the supervisor of `start_id`."""
+    try:
+        return bool(start_id) and start_id_path.read_bytes() == start_id.encode()
+    except OSError:
+        return False
 
 
 class LedgerNode:
@@ -84,7 +95,7 @@ class LedgerNode:
         trusts_disk: bool,
     ) -> None:
         self._start_id = start_id
-        self._start_id_path = directory / "start-id"
+        self._start_id_path = directory / START_ID_FILE_NAME
         self._trusts_disk = trusts_disk
         self._database = LedgerDatabase(directory, tombstone_key)
         self._snapshots = SnapshotSource(self._database)
@@ -98,6 +109,7 @@ class LedgerNode:
         self._damage: DamagedLedgerError | None = None
         # For each peer merged since the database was opened, the last page of its latest merge.
         self._merged_peers: dict[NodeConfig, ChangePage] = {}
+        self._process_id, self._merge_count = secrets.token_bytes(16), 0
 
     def get_handlers(self) -> dict[type[Request[Any]], Handler]:
         database, is_open = self._database, self._is_open
@@ -116,7 +128,8 @@ class LedgerNode:
             SelectTombstones: self._entry_reads.select_tombstones,
             GetQuorum: self._get_quorum,
             GetLedgerReport: self._create_report,
-            ListChanges: lambda request: self._answer(is_open, self._list_changes, request),
+            ListChanges: self._answer_merge,
+            CountPeerMerges: self._count_peer_merges,
             OpenSnapshot: lambda request: self._answer(is_open, self._snapshots.open_snapshot, request),
             ReadSnapshot: self._snapshots.read_snapshot,
             CopyItems: lambda request: self._answer(is_open, database.read_items, request.keys),
@@ -198,10 +211,7 @@ class LedgerNode:
         return [node for node in self._view.get_quorum().list_nodes() if node.name != self._name]
 
     def _has_caught_up_before(self) -> bool:
-        try:
-            return bool(self._start_id) and self._start_id_path.read_bytes() == self._start_id.encode()
-        except OSError:
-            return False
+        return has_caught_up(self._start_id_path, self._start_id)
 
     def _discard_damage(self) -> None:
         if not self._list_peers():
@@ -278,6 +288,13 @@ class LedgerNode:
         peer_rank = sum(node.name < peer.name for node in members)
         await asyncio.sleep(_ENTRY_COPY_DELAY_SECONDS * (1 + peer_rank / len(members)))
         return self._call_database(self._database.find_missing_keys, headers)
+
+    async def _answer_merge(self, request: ListChanges) -> ChangePage:
+        self._merge_count += 1
+        return await self._answer(self._is_open, self._list_changes, request)
+
+    async def _count_peer_merges(self, request: CountPeerMerges) -> tuple[bytes, int]:
+        return self._process_id, self._merge_count
 
     def _list_changes(self, request: ListChanges) -> ChangePage:
         generation, is_caught_up = self._view.get_quorum().generation, self._is_caught_up.is_set()

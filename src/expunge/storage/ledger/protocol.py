@@ -200,6 +200,10 @@ class GetLedgerReport(Request[LedgerReport], frozen=True):
     """Raises UnavailableError at once unless the node has caught up."""
 
 
+class CountPeerMerges(Request[tuple[bytes, int]], frozen=True):
+    """Return a random id of the process, and the number of ListChanges calls that it has received."""
+
+
 class ChangeCursor(Message, frozen=True):
     """A position in a node's order of insertion. `session_id` identifies the start of the process that issued it."""
 
