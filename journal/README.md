@@ -249,6 +249,7 @@ before the split into subpackages.
 - [A batch's reference once for each node](decisions/job-messages.md)
 - [The last sum of a wave](decisions/last-sum.md)
 - [Fewer iterations outside waves](decisions/routine-iterations.md)
+- [Which cases may stop predictions](decisions/prediction-stops.md)
 
 ## Open bugs
 

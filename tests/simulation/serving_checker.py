@@ -109,7 +109,7 @@ class ServingChecker:
     def record_idle_reply(self, grantor_name, predictor_id):
         for other in self._cluster.predictors.values():
             if other.is_alive and other.read_clock() < other.grant_end_times.get(grantor_name, 0):
-                raise self._error_type("availability", f"{grantor_name} is idle, although {other.name} has its grant")
+                raise self._error_type("I6", f"{grantor_name} is idle, although {other.name} has its grant")
         self._idle_grantor_names[predictor_id].add(grantor_name)
 
     def check_proposal(self, predictor, version):
