@@ -273,7 +273,6 @@ before the split into subpackages.
 - [Without a leader, a restarted predictor waits if the metadata store lacks the active version](bugs/serving-store-lacks-active-version.md)
 - [A third copy that is still being written makes the health `degraded`](bugs/status-copy-in-flight-degrades.md)
 - [A restore revives erased users while `archive_pointer_missing` lasts](bugs/restore-misses-archive-without-pointer.md)
-- [After a crash of 48 nodes, predictions return only after 52 s](bugs/serving-cold-start-takes-a-minute.md)
 - [A dead letter keeps its user's data after the erasure](bugs/dead-letters-keep-erased-data.md)
 - [Erased users outlast `--keep-days` while backups fail](bugs/failing-backups-keep-erased-users.md)
 - [A backup from before a retrain identifies the erased user](bugs/backup-identifies-untrained-erasure.md)
@@ -914,3 +913,4 @@ No program can decide these cases. Each entry has the argument.
 - [On a slow link, a replaced node's trainers delay its readiness](bugs/store-trainers-delay-catch-up.md)
 - [Under ingest, repairs and purges fall minutes behind after a fault](bugs/store-ingest-starves-repair-and-sweeps.md)
 - [On a slow link, models and new writes leave repair too little](bugs/store-slow-link-starves-repair.md)
+- [After a crash of 48 nodes, predictions return only after 52 s](bugs/serving-cold-start-takes-a-minute.md)

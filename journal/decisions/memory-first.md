@@ -30,7 +30,8 @@ reader needs no lock against the reuse of a block.
 - The pool is an eighth of the node's memory. A store touches 1.5 times the size of its checkpoints in advance, so that the first
   wave after an import or a restart finds used pages too.
 - An object is written after 20 s, at once if the pool is three quarters full, and when the store stops. New records replace a
-  shard's model and last checkpoint within 10 s, so those are never written on an ordinary day.
+  shard's model and last checkpoint within 10 s, so those are never written on an ordinary day. A crash then lost every model, so
+  [a model now waits only 2 s](../bugs/serving-cold-start-takes-a-minute.md).
 - A sweep cancels a flush at its next step, and clears the blocks. A trainer clears its buffer once the store has answered, and
   discards it if the store has not, because a late copy could put the next job's bytes under the old key.
 - The trainer first left an unanswered or refused buffer to the garbage collector. The traceback of the refusal was in a reference cycle,

@@ -2,7 +2,7 @@
 
 import asyncio
 from types import SimpleNamespace
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
@@ -10,13 +10,16 @@ from expunge.config import NodeConfig
 from expunge.formats import ObjectReference, Voter
 from expunge.models.registry import load_model
 from expunge.models.weights import encode_weights
+from expunge.protocol import PlacedNode
 from expunge.services.model_reads import ModelReader
 from expunge.services.predictor.page_reader import PageReader
+from expunge.services.reducer import server
 from expunge.services.reducer.partial_sums import MIN_COLD_VOTER_COUNT, PartialSums
 from expunge.services.sums import reducer_client
-from expunge.services.sums.protocol import StripeId
+from expunge.services.sums.protocol import ClusterLayout, StripeId
 from expunge.transport.rpc import RpcPool
 from tests.services.test_reducer import FUSION, LAYOUT, SPECIFICATION
+from tests.support.store_cluster import FAST_OPTIONS, StoreCluster
 from tests.support.waiting import wait_until_async
 
 VOTER_COUNT = 2 * MIN_COLD_VOTER_COUNT
@@ -78,3 +81,15 @@ async def test_sum_on_reducers_that_are_all_slow_is_not_repeated(monkeypatch):
         rankings = {node.name: client.rank_reducers(node.name, node.name) for node in nodes}
         await client.distribute_items(rankings, process_slowly, 1, frozenset())
     assert len(called_items) == len(nodes)
+
+
+async def test_first_sum_waits_for_the_stored_placement(tmp_path, monkeypatch):
+    monkeypatch.setattr(server, "PLACEMENT_TIMEOUT_SECONDS", 60, raising=False)
+    cluster = StoreCluster(tmp_path, 1024, 3, FAST_OPTIONS, None)
+    placed_nodes = [PlacedNode("placed-node")]
+    layouts = [ClusterLayout(nodes, None, frozenset()) for nodes in ([], [], [], placed_nodes)]
+    reducer = server.Reducer(cluster.create_settings(0), Mock(call=AsyncMock(side_effect=layouts)))
+    await reducer._update_layout()
+    service = await reducer._load_service(0)
+    service.close()
+    assert list(reducer._reducers.nodes.values()) == placed_nodes

@@ -45,7 +45,7 @@ async def test_concurrent_status_requests_share_one_status_and_none_gets_an_earl
     )
     driver = QuorumDriver(settings, store)
     term = leadership.Leadership(
-        settings, follower.log, state, AsyncMock(), AsyncMock(), QuorumProbe(settings), guard, driver
+        settings, follower.log, state, AsyncMock(), AsyncMock(), QuorumProbe(settings), guard, driver, AsyncMock()
     )
     create_status, commit_changes, may_commit = leadership.create_status, follower.log.commit, asyncio.Event()
     status_count = 0

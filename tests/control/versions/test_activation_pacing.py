@@ -116,6 +116,14 @@ def test_activation_is_not_paced(create_polls):
     assert max(end - start for start, end in itertools.pairwise(list_activation_times(create_polls))) == STEP_SECONDS
 
 
+def test_activation_is_paced_while_the_committed_version_has_another_lost_model():
+    def create_polls(activator):
+        versions = activator.active_version, activator.committed_version + 1
+        return [create_starting_poll(unreadable_keys=tuple({f"shard-0/{version}-model" for version in versions}))]
+
+    assert list_activation_times(create_polls) == list_activation_times(lambda activator: [create_starting_poll()])
+
+
 def test_version_that_enforces_a_due_erasure_is_activated_during_an_interval():
     times = list_activation_times(
         lambda activator: [create_starting_poll()], lambda version: min(version, 81) // 81 * 81

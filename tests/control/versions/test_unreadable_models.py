@@ -110,3 +110,20 @@ def test_vote_floor_does_not_keep_every_predictor_stopped(driver, lost_count, ha
     assert driver.list_dropped_shards() == []
     driver.advance_time(2)
     assert driver.list_dropped_shards() == list(range(expected_count))
+
+
+def test_load_that_fails_for_another_reason_does_not_restart_the_wait_at_the_vote_floor(driver):
+    report_models(driver, range(15), has_lease=False)
+    report_models(driver, [], has_lease=False)
+    driver.advance_time(MAX_UNREADABLE_SECONDS)
+    assert driver.list_dropped_shards() == []
+    report_models(driver, range(15), has_lease=False)
+    assert driver.list_dropped_shards() == list(range(15))
+
+
+def test_lost_models_of_shards_with_live_records_are_not_retrained_at_the_rate_of_ingest():
+    driver = ControlDriver(shard_count=64, trainer_count=64)
+    driver.served_version = driver.machine.versions.header.version
+    driver.ingest_batch(range(64))
+    report_models(driver, range(64))
+    assert list_trained_shards(driver) == list(range(64))

@@ -286,6 +286,16 @@ async def test_fast_model_is_in_two_memories_and_leaves_no_trace_once_replaced(t
         assert has_only_zeros(pools) and cluster.list_holders(MODEL_KEY) == set()
 
 
+async def test_fast_model_is_written_long_before_a_checkpoint(tmp_path, monkeypatch) -> None:
+    async with run_buffering_cluster(tmp_path) as cluster:
+        await put_model(cluster, 0)
+        await put_pack(cluster, key := "shard-0/2-checkpoints-0")
+        clock = SimpleNamespace(monotonic=lambda: time.monotonic() + NEVER_SECONDS / 10)
+        monkeypatch.setattr(write_behind, "time", clock)
+        await wait_until_async(lambda: len(cluster.list_holders(MODEL_KEY)) == 2)
+        assert not cluster.list_holders(key)
+
+
 async def test_fast_model_that_stays_in_use_reaches_three_disks(tmp_path, pools) -> None:
     async with run_buffering_cluster(tmp_path, write_delay_seconds=0.1, node_count=4) as cluster:
         await put_model(cluster, 0)

@@ -198,7 +198,8 @@ def _get_new_model_time(shard: Shard, conditions: ClusterConditions) -> float:
 
 
 def _has_only_live_records(shard: Shard, conditions: ClusterConditions) -> bool:
-    return shard.is_voting and shard.untrained_time is not None and shard.untrained_time > conditions.bulk_end_time
+    has_model = shard.is_voting and not shard.is_model_lost
+    return has_model and shard.untrained_time is not None and shard.untrained_time > conditions.bulk_end_time
 
 
 def _get_import_time(shard: Shard, conditions: ClusterConditions) -> float:

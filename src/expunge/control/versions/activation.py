@@ -19,6 +19,7 @@ progress, so a slow metadata store delays no activation.
 """
 
 import math
+from collections.abc import Iterator
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -55,6 +56,12 @@ class VersionSnapshot(NamedTuple):
     @property
     def version(self) -> int:
         return self.header.version
+
+    def iterate_promoted_keys(self) -> Iterator[str]:
+        """Yield the keys of the models without which no predictor can hold this version."""
+        promoted_id = get_promoted_id(self.header)
+        for page in self.pages.values():
+            yield from (model.key for index, model in page.voters.items() if get_ensemble_id(index) == promoted_id)
 
 
 class Announcement(NamedTuple):
@@ -189,9 +196,12 @@ class VersionActivator:
         return next((item for item in reversed(offers) if self.is_version_loaded(item.version, predictor_count)), None)
 
     def _has_unreadable_model_been_replaced(self, now: float) -> bool:
-        """Return whether the active version has a model that most predictors cannot read, and the committed one not."""
-        keys = set(self._predictors.list_unreadable_keys(now))
-        return bool(keys) and any(model.key in keys for _, model in self._list_replaced_models([self._active]))
+        """Return whether the active version has models that most predictors cannot read, and the committed one none."""
+        if not (keys := set(self._predictors.list_unreadable_keys(now))):
+            return False
+        return keys.isdisjoint(self._committed.iterate_promoted_keys()) and not keys.isdisjoint(
+            self._active.iterate_promoted_keys()
+        )
 
     def is_version_loaded(self, version: int, predictor_count: int) -> bool:
         """A predictor that already refuses the active version's ensemble does not count: no activation can stop it."""
@@ -242,6 +252,13 @@ class VersionActivator:
         """Return the active version, and the committed ones that may still become active."""
         snapshots = {item.version: item for item in (self._active, *self._open_offers, self._committed)}
         return [snapshot for version, snapshot in snapshots.items() if version != NO_VERSION]
+
+    def list_awaited_model_keys(self) -> set[str]:
+        """Return the models that the predictors need for a start, or none if any serves or none is catching up."""
+        predictors = self._predictors
+        if predictors.serving_count or not predictors.is_majority_catching_up(get_promoted_id(self._committed.header)):
+            return set()
+        return {*self._active.iterate_promoted_keys(), *self._committed.iterate_promoted_keys()}
 
     def list_retained_models(self) -> list[tuple[int, ObjectReference]]:
         """Return, with their shards, the models that a predictor may still load, less the committed ones."""

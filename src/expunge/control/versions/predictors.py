@@ -27,7 +27,7 @@ MAX_UNREADABLE_SECONDS = 10
 class Predictor:
     # The newest poll.
     poll: PollVersion
-    # Since when it has refused requests and reported unreadable models.
+    # Its first report of unreadable models since it last served. A load that fails for another reason reports none.
     unreadable_since: float = math.inf
     # The object groups of the keys that `take_blocking_keys` has returned for it since it last served.
     reported_groups: set[str] = field(default_factory=set)
@@ -66,6 +66,9 @@ class PredictorRegistry:
         self._reply_times: dict[str, float] = {}
         self._with_unreadable_keys: dict[str, Predictor] = {}
         self._with_model_errors: dict[str, Predictor] = {}
+        # While no predictor serves: the models that no answering store has, and since when there have been any.
+        self._absent_keys: set[str] = set()
+        self._absent_since = math.inf
         # These count the serving predictors: by applied and loaded versions, by loaded prefetch number, and by URL.
         self._version_counts: dict[tuple[int, tuple[int, ...]], int] = {}
         self._prefetch_counts: dict[int, int] = {}
@@ -93,8 +96,10 @@ class PredictorRegistry:
                 self._count_poll(old, -1)
                 self._count_poll(request, 1)
             is_stopped = request.stop_reason or not request.has_lease
-            is_blocked = is_stopped and request.unreadable_keys
-            predictor.unreadable_since = min(predictor.unreadable_since, now) if is_blocked else math.inf
+            if not is_stopped:
+                predictor.unreadable_since = math.inf
+            elif request.unreadable_keys:
+                predictor.unreadable_since = min(predictor.unreadable_since, now)
             if predictor.reported_groups and not is_stopped:
                 predictor.reported_groups.clear()
         if predictor.poll.unreadable_keys:
@@ -106,8 +111,14 @@ class PredictorRegistry:
         elif self._with_model_errors:
             self._with_model_errors.pop(predictor_id, None)
 
+    def record_absent_keys(self, keys: set[str], now: float) -> None:
+        """No predictor can load `keys`. They count only while none serves, because one that does may hold them."""
+        self._absent_keys = set() if self.serving_count else keys
+        self._absent_since = min(self._absent_since, now) if self._absent_keys else math.inf
+
     def _count_poll(self, poll: PollVersion, change: int) -> None:
         if poll.has_lease:
+            self._absent_keys, self._absent_since = set(), math.inf
             self.serving_count += change
             _add_count(self._version_counts, (poll.applied_version, poll.loaded_versions), change)
             _add_count(self._prefetch_counts, poll.loaded_prefetch_number, change)
@@ -214,10 +225,12 @@ class PredictorRegistry:
         """Return the models that so many predictors cannot read that no version with one of them can become active."""
         predictors = self._list_deciding_predictors(now) if self._with_unreadable_keys else []
         counts = Counter(key for predictor in predictors for key in predictor.poll.unreadable_keys)
-        return [key for key, count in counts.items() if 2 * count > len(predictors)]
+        return list(self._absent_keys.union(key for key, count in counts.items() if 2 * count > len(predictors)))
 
     def is_majority_blocked(self, now: float) -> bool:
         """Return whether unreadable models have stopped most predictors for MAX_UNREADABLE_SECONDS."""
+        if now >= self._absent_since + MAX_UNREADABLE_SECONDS:
+            return True
         predictors = self._list_deciding_predictors(now)
         return 2 * sum(now >= item.unreadable_since + MAX_UNREADABLE_SECONDS for item in predictors) > len(predictors)
 

@@ -31,6 +31,7 @@ from expunge.services.controller.archive_monitor import ArchiveMonitor
 from expunge.services.controller.archive_probe import wait_for_local_archive_failure
 from expunge.services.controller.ledger_commands import execute_ledger_command
 from expunge.services.controller.ledger_probe import LedgerOutageMonitor
+from expunge.services.controller.model_inventory import watch_models
 from expunge.services.controller.quorum_driver import QuorumDriver
 from expunge.services.controller.quorum_probe import QuorumProbe
 from expunge.services.controller.reply_encoder import ReplyEncoder
@@ -46,6 +47,7 @@ from expunge.services.identity import create_identity
 from expunge.services.shared_reads import SharedReads
 from expunge.storage.ledger.client import Ledger
 from expunge.storage.metadata.commit_log import CommitLog, LeadershipLostError
+from expunge.transport.rpc import RpcPool
 
 Result = TypeVar("Result")
 
@@ -74,7 +76,9 @@ class Leadership:
         probe: QuorumProbe,
         guard: RollbackGuard,
         quorum_driver: QuorumDriver,
+        pool: RpcPool,
     ) -> None:
+        self._pool = pool
         self._guard = guard
         self._archive = ArchiveSession(guard.archive_client)
         self._archive_monitor = ArchiveMonitor(self._archive)
@@ -120,6 +124,7 @@ class Leadership:
         self._start_task(self._guard.watch_ledger(self._log, lambda: self.leader.machine.header.ledger_head))
         self._start_task(self._quorum_driver.run_steps(self.leader.machine, self._adopt_quorum))
         self._start_task(self._archive_monitor.run_checks(partial(self._run_query, lambda: None, is_linearizable=True)))
+        self._start_task(watch_models(self.leader.machine, self._pool))
         self._start_task(self._resign_when_unreachable())
         self._start_task(self._resign_without_archive())
         self._start_task(self._ledger_monitor.run_probes(self.leader.get_ledger_wait_seconds))

@@ -195,7 +195,15 @@ class Controller:
         await self._guard.record_takeover()
         monitor = LedgerOutageMonitor(self._pool, self._view, self._settings.node.name)
         self._leadership = Leadership(
-            self._settings, self._log, state, self._ledger, monitor, self.probe, self._guard, self._quorum_driver
+            self._settings,
+            self._log,
+            state,
+            self._ledger,
+            monitor,
+            self.probe,
+            self._guard,
+            self._quorum_driver,
+            self._pool,
         )
         self._is_leading.set()
         logger.info("leading", extra={"leader_term": self._log.position.commit_number})

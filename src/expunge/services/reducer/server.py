@@ -7,6 +7,7 @@ It is separate from the store process, whose event loop a wave or an import satu
 import asyncio
 import contextlib
 import gc
+import time
 from collections.abc import Iterable
 from typing import Any
 
@@ -56,6 +57,9 @@ from expunge.transport.secrets_file import create_internal_pool, create_internal
 LEDGER_FAN_OUT = 4
 MAINTENANCE_INTERVAL_SECONDS = 1
 STORE_TIMEOUT_SECONDS = 1
+# A store gets the placement from the leader at about the time of the first sum. Without a leader, that sum waits once.
+PLACEMENT_TIMEOUT_SECONDS = 3
+PLACEMENT_RETRY_SECONDS = 0.05
 # A model that no partial sum holds stays in memory for this long, so that an abandoned sum's retry finds it.
 MODEL_RETENTION_SECONDS = 8
 MAX_CACHED_MODEL_BYTES = 384 * 1024**2
@@ -77,6 +81,8 @@ class Reducer:
         self._ledger = NodeLedger(pool, open_quorum_view(settings), None)
         self._entries = EntryCache(self._ledger)
         self._reducers = ReducerClient(pool, cluster.nodes)
+        # Whether this node's store last answered that it has no view yet.
+        self._lacks_placement = False
         self._known_voters = KnownVoters()
         self._relay = ModelRelay(settings.node.name, self._models, self._reducers)
         # By ensemble id. A plug-in takes seconds to load, so it is described only once a request needs it.
@@ -127,6 +133,7 @@ class Reducer:
         request = GetClusterLayout(frozenset().union(*(service.list_model_keys() for service in services.values())))
         with contextlib.suppress(ExpungeError):
             layout = await self._pool.call(node.host, node.get_port("store"), request, STORE_TIMEOUT_SECONDS)
+            self._lacks_placement = not layout.nodes
             self._objects.set_nodes(layout.nodes)
             self._reducers.set_nodes(layout.nodes)
             self._catalog = layout.catalog or self._catalog
@@ -134,6 +141,14 @@ class Reducer:
                 service.drop_tainted_sums(layout.swept_keys)
                 if self._catalog.find_ensemble(ensemble_id) is None:
                     self._services.drop_result(ensemble_id)
+
+    async def _wait_for_layout(self) -> None:
+        """After a start, a sum by the configured nodes would read other nodes' models, and be near no later one."""
+        deadline = time.monotonic() + PLACEMENT_TIMEOUT_SECONDS
+        await self._update_layout()
+        while self._lacks_placement and time.monotonic() < deadline:
+            await asyncio.sleep(PLACEMENT_RETRY_SECONDS)
+            await self._update_layout()
 
     def _find_ledger_parent(self) -> NodeConfig | None:
         """Return the nearest ancestor that is not avoided, in a tree of all reducers."""
@@ -181,8 +196,8 @@ class Reducer:
         return await self._services.get_result(ensemble_id, lambda: self._load_service(ensemble_id))
 
     async def _load_service(self, ensemble_id: int) -> SumService:
-        if self._catalog.find_ensemble(ensemble_id) is None:
-            await self._update_layout()
+        if self._catalog.find_ensemble(ensemble_id) is None or self._lacks_placement:
+            await self._wait_for_layout()
         if (ensemble := self._catalog.find_ensemble(ensemble_id)) is None:
             raise UnavailableError(f"{self._settings.node.name} knows no ensemble with {ensemble_id=}")
         identity = create_identity(self._settings)

@@ -23,6 +23,7 @@ from expunge.services.readiness import Readiness
 from expunge.services.store.buffer_pool import Buffer
 from expunge.services.store.directory import ObjectDirectory
 from expunge.services.store.options import StoreOptions
+from expunge.services.store.references import get_group
 from expunge.storage.objects.client import ObjectLostError
 from expunge.storage.objects.interface import ObjectStore, check_digest
 from expunge.storage.objects.inventory import InspectObjects, ObjectInventory, create_inventory
@@ -74,7 +75,8 @@ class ObjectService:
 
     async def _inspect_objects(self, request: InspectObjects) -> ObjectInventory:
         await self._directory.is_indexed.wait()
-        stored_keys = {key for sizes in self._directory.sizes.values() for key in sizes}
+        groups = self._directory.sizes if request.needs_attempt_id else set(map(get_group, request.keys))
+        stored_keys = {key for group in groups for key in self._directory.sizes.get(group, ())}
         return create_inventory(request, stored_keys, self._disk_id)
 
     async def _admit_write(self, request: WriteObjects) -> str:

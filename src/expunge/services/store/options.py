@@ -17,8 +17,8 @@ class StoreOptions:
     is_restoring: bool = False
     # The memory for checkpoints and models that are not yet on the disk. Without it, they are written at once.
     buffer_bytes: int = 0
-    # They are written after this long. New records replace a shard's model and last checkpoint sooner, and an object
-    # that has been replaced is never written.
+    # They are written after this long, and a model usually after MODEL_DELAY_SHARE of it. New records replace a shard's
+    # last checkpoint sooner, and an object that has been replaced is never written.
     write_delay_seconds: float = 20
     # A write is refused while this much of its class waits for the disk, or half of `buffer_bytes` if that is more.
     # Writers wait for two copies only, so the third would fill the memory of a node whose disk is slow.

@@ -16,6 +16,9 @@ from expunge.storage.objects.io_classes import IoClass
 logger = logging.getLogger(__name__)
 
 _FLUSH_INTERVAL_SECONDS = 0.1
+# Outside a burst, a model waits for this share of the delay. No predictor can start without the models that a crash
+# has lost, and steady ingest replaces each within the whole delay (journal/bugs/serving-cold-start-takes-a-minute.md).
+MODEL_DELAY_SHARE = 0.1
 # Above this share of the pool, objects are written without the delay.
 _MAX_USED_SHARE = 0.75
 # Only a wave buffers this much in this time. It needs the disk, and replaces most of the older checkpoints.
@@ -56,7 +59,8 @@ class WriteBehind:
     def _is_due(self, buffered: BufferedObject) -> bool:
         if buffered.io_class is IoClass.BACKGROUND and self._is_in_burst():
             return False
-        is_old = time.monotonic() >= buffered.creation_time + self._delay_seconds
+        delay_share = MODEL_DELAY_SHARE if buffered.io_class is IoClass.MODEL and not self._is_in_burst() else 1
+        is_old = time.monotonic() >= buffered.creation_time + delay_share * self._delay_seconds
         return is_old or self._directory.pool.get_used_share() > _MAX_USED_SHARE
 
     def _is_in_burst(self) -> bool:

@@ -23,6 +23,8 @@ class ObjectInventory(Message, frozen=True):
 
 class InspectObjects(Request[ObjectInventory], frozen=True):
     keys: list[str]
+    # If false, the reply's `last_attempt_id` may be 0, which saves a scan of the store's index.
+    needs_attempt_id: bool = True
 
 
 class RecoveredBatches(Message, frozen=True):
