@@ -75,3 +75,4 @@ The first eight searches of each sum still ran, substitutes repeated them, and n
 - The last two tests of `tests/control/versions/test_unreadable_models.py`
 - `tests/control/versions/test_activation_pacing.py::test_activation_is_paced_while_the_committed_version_has_another_lost_model`
 - `tests/services/test_cold_sums.py::test_first_sum_waits_for_the_stored_placement`
+- `tests/services/store/test_sweep_guard.py::test_started_store_verifies_the_manifests_of_other_nodes_at_a_limited_rate`

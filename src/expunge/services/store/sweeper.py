@@ -38,7 +38,7 @@ class Sweeper:
         self._disk_id = disk_id
         self._guard: SweepGuard | None = None
         self.has_unread_data = False
-        # The consecutive sweeps in which the guard has kept a key because of `SweepGuard.awaits_manifests`.
+        # The consecutive sweeps in which the guard has kept a key, and a manifest that it awaits was unreadable.
         self._waiting_sweep_count = 0
         self._directory = directory
         self._references = references
@@ -71,7 +71,7 @@ class Sweeper:
             required_groups = groups
         else:
             # The groups that wait for these get new manifests meanwhile, and could use up the time of every sweep.
-            required_groups = list(dict.fromkeys(self._guard.list_unverified_groups() + groups))
+            required_groups = list(dict.fromkeys(self._guard.select_due_groups() + groups))
         read_errors = await self._read_manifests(required_groups)
         # By group, why its sweep is incomplete.
         blocked_groups = {
@@ -104,7 +104,8 @@ class Sweeper:
         if unread_keys and not self.has_unread_data:
             logger.error("keeping unread records, such as %s: run `expunge restore --from-disks`", min(unread_keys))
         self.has_unread_data = bool(unread_keys)
-        self._waiting_sweep_count = self._waiting_sweep_count + 1 if waiting_keys else 0
+        is_waiting = bool(waiting_keys) and guard.has_unread_due_group()
+        self._waiting_sweep_count = self._waiting_sweep_count + 1 if is_waiting else 0
         if new_groups := blocked_groups.keys() - self._blocked_positions.keys():
             message = "the sweep is incomplete in %d groups, and will be retried; %s: %s"
             logger.warning(message, len(blocked_groups), min(new_groups), blocked_groups[min(new_groups)])
