@@ -914,3 +914,4 @@ No program can decide these cases. Each entry has the argument.
 - [Under ingest, repairs and purges fall minutes behind after a fault](bugs/store-ingest-starves-repair-and-sweeps.md)
 - [On a slow link, models and new writes leave repair too little](bugs/store-slow-link-starves-repair.md)
 - [After a crash of 48 nodes, predictions return only after 52 s](bugs/serving-cold-start-takes-a-minute.md)
+- [A predictor logs "an erasure is at its deadline" at a plain start](bugs/serving-start-logs-a-deadline.md)

@@ -43,7 +43,7 @@ So predictions could return about 3 s after the leader.
 The rule: **the leader, and not a sum, finds out which models a crash has lost, and a crash loses few.**
 
 - While no predictor serves, the leader asks each store once a second which voters' models it has. Those that none has are dropped and retrained like reported ones.
-- A store writes a model after 2 s, except in a wave. That loses 8% of them at most, which the floor allows.
+- A store writes a model after 2 s, except in a wave. That is 8% of the interval, and the floor allows the loss of 25%.
 - Causes 3 to 6 each got a small change. A lost model is retrained as an import. The 10 s run until the predictor serves. Only a version without any lost model ends the pacing. A reducer's first sum waits for the placement, and a store verifies 100 manifests a second.
 
 | The same shape, on other machines for each row | Lost models | Leader, s | Half answer, s | After the leader, s |
@@ -52,8 +52,11 @@ The rule: **the leader, and not a sum, finds out which models a crash has lost, 
 | 2 s, causes 3 and 4, and the rejected search below | 280 | 6.2 | About 27 | About 21 |
 | 2 s, the leader's inspection, causes 3 to 5; two crashes | 7; not counted | 11.2; 10.8 | 22.9; 21.2 | 12; 10 |
 | All, with a wait of 1 s for the placement | 7; 268 | 6.6; 10.5 | 11.3; 21.6 | 4.7; 11 |
+| **All; two crashes** | 6; 7 | 6.4; 7.6 | **13.2; 15.0** | 6.8; 7.4 |
+| All, but with 20 s for models, like a crash in a wave | 4,033 | 7.9 | 22.7 | 15 |
 
 The hosts took up to 13% of the CPU time, and the changes were not measured singly. In the second crash of the fourth row the stores got the placement after 1.3 s, so the wait is now 3 s.
+In the last row, 2,564 shards voted at first, and all after 31 s. The run at full size has not been repeated. Its leader came after 17 s, so the target of 20 s needs a faster start there too.
 
 **Rejected: a cheaper search in the reducers.** After its first lost model, a sum asked every store about all its others at once, and so did repair. With nearly all models lost, nothing was served in 42 s.
 The first eight searches of each sum still ran, substitutes repeated them, and no report reached the leader.

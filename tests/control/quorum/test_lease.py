@@ -163,7 +163,7 @@ def test_promise_is_confirmed_extends_no_lease_and_is_kept_before_the_next():
     assert lease.can_answer(1, 0, 1)
     assert lease.promise_min_version()
     assert (run_round(2, min_version=2), lease.expires_at, lease.can_answer(1, 0, 2)) == (2, 5, False)
-    assert "require version 2" in lease.describe_lapse(2)
+    assert "require version 2" in lease.describe_lapse()
     lease.record_load(2)
     run_round(3, min_version=2)
     assert lease.expires_at == 8
@@ -196,3 +196,12 @@ def test_starting_predictor_proposes_an_inactive_version_only_once_no_other_has_
     assert select_proposal_after_round(12) == 2
     lease.record_activation(1)
     assert lease.select_proposal() == NO_VERSION
+
+
+def test_refusal_of_the_first_round_is_not_attributed_to_a_deadline_once_its_version_is_applied():
+    lease = Lease("predictor", 5)
+    round_ = lease.start_round(lease.get_min_served_version(), 0)
+    for name in NAMES:
+        lease.record_reply(round_, LeaseReply(name, 1, NAMES, 2, 2, 0), 0)
+    lease.apply_version(2)
+    assert "require version 2" in lease.describe_lapse()

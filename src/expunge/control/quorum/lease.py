@@ -68,7 +68,9 @@ class Lease:
         self._checked_round_number = 0
         # By a required version that is not yet applied, the latest round that found it.
         self._pending_checks: dict[int, int] = {}
-        self._is_refused = self._is_released = False
+        # The confirmed version of the latest answered round, if that was refused. A later one may be in use by now.
+        self._refused_version: int | None = None
+        self._is_released = False
 
     # Versions
 
@@ -153,7 +155,8 @@ class Lease:
         self._permitted_version = max(self._permitted_version, max_versions[-size])
         self._record_check(round_.number, max_versions[size - 1])
         if round_.number >= self.answered_round_number:
-            self.answered_round_number, self._is_refused = round_.number, not granted_seconds
+            self.answered_round_number = round_.number
+            self._refused_version = None if granted_seconds else round_.request.confirmed_version
             self.required_version = max_versions[size - 1]
             self.min_version = sorted([item.min_version for item in replies])[size - 1]
             if self.applied_version == NO_VERSION:
@@ -209,11 +212,11 @@ class Lease:
     def has_reached(self, min_version: int) -> bool:
         return self.applied_version >= min_version
 
-    def describe_lapse(self, confirmed_version: int) -> str:
+    def describe_lapse(self) -> str:
         """Return why the predictor holds no lease."""
-        if not self._is_refused or self.answered_round_number < self.started_round_number - 1:
+        if self._refused_version is None or self.answered_round_number < self.started_round_number - 1:
             return "no majority of the grantors answers"
-        if min(confirmed_version, self.applied_version) < self.min_version:
+        if min(self._refused_version, self.applied_version) < self.min_version:
             return f"the grantors require version {self.min_version}, which is not loaded or not yet in use"
         return (
             "no leader has enforced an erasure that is at its deadline, or that a rollback may have undone, or has"

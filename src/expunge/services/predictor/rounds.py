@@ -237,7 +237,7 @@ class RoundRunner:
         if is_cut_off := self._is_cut_off(running_time):
             reason = "no majority of the grantors answers"
         elif not has_lease:
-            reason = lease.describe_lapse(self._loader.get_confirmed_version())
+            reason = lease.describe_lapse()
         elif has_overdue_version:
             reason = "the version that the other predictors serve is not loaded"
         self._has_served |= has_lease
