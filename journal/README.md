@@ -254,10 +254,7 @@ before the split into subpackages.
 ## Open bugs
 
 - [An outage of the archive that begins during a replacement leaves two members](bugs/archive-outage-interrupts-replacement.md)
-- [Repeated pauses during an outage of the archive shorten leases](bugs/serving-pauses-in-outage.md)
 - [One input can restart a plug-in on every predictor](bugs/serving-fatal-input-restarts-plug-in.md)
-- [One worker's bad link holds back erasures, and drops healthy shards](bugs/serving-workers-outvote-nodes.md)
-- [In an outage of the bucket, one erasure stops all predictions](bugs/serving-fence-needs-bucket.md)
 - [A plug-in's undeclared file changes, and one version gives two scores](bugs/plug-in-undeclared-file-changes-scores.md)
 - [One new machine beside an unmounted archive founds its cluster again](bugs/new-machine-misses-unmounted-archive.md)
 - [A running leader does not notice another writer in its archive](bugs/leader-misses-second-archive-writer.md)
@@ -270,7 +267,6 @@ before the split into subpackages.
 - [A paused original's late write of several entries stops its replacement's next start](bugs/identity-late-entries-fork-the-archive.md)
 - [Predictions stop if grantors restart while no leader can commit](bugs/serving-restarted-grantors.md)
 - [A slow prediction request gets 503 under frequent erasures](bugs/serving-slow-request-fails-under-erasures.md)
-- [Without a leader, a restarted predictor waits if the metadata store lacks the active version](bugs/serving-store-lacks-active-version.md)
 - [A third copy that is still being written makes the health `degraded`](bugs/status-copy-in-flight-degrades.md)
 - [A restore revives erased users while `archive_pointer_missing` lasts](bugs/restore-misses-archive-without-pointer.md)
 - [A dead letter keeps its user's data after the erasure](bugs/dead-letters-keep-erased-data.md)
@@ -915,3 +911,7 @@ No program can decide these cases. Each entry has the argument.
 - [On a slow link, models and new writes leave repair too little](bugs/store-slow-link-starves-repair.md)
 - [After a crash of 48 nodes, predictions return only after 52 s](bugs/serving-cold-start-takes-a-minute.md)
 - [A predictor logs "an erasure is at its deadline" at a plain start](bugs/serving-start-logs-a-deadline.md)
+- [One worker's bad link holds back erasures, and drops healthy shards](bugs/serving-workers-outvote-nodes.md)
+- [In an outage of the bucket, one erasure stops all predictions](bugs/serving-fence-needs-bucket.md)
+- [Repeated pauses during an outage of the archive shorten leases](bugs/serving-pauses-in-outage.md)
+- [Without a leader, a restarted predictor waits if the metadata store lacks the active version](bugs/serving-store-lacks-active-version.md)
