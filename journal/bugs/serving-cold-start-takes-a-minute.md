@@ -49,7 +49,7 @@ The rule: **the leader, and not a sum, finds out which models a crash has lost, 
 | The same shape, on other machines for each row | Lost models | Leader, s | Half answer, s | After the leader, s |
 |---|---|---|---|---|
 | Before | About 3,700 | 6.2 | 50.1 | 44 |
-| 2 s, causes 3 and 4, and the rejected search below | 280 | 6.2 | About 27 | About 21 |
+| 2 s, causes 3 and 4, and the rejected search below | 280 | 6.2 | The first at 26.8, when the run ended | 21 or more |
 | 2 s, the leader's inspection, causes 3 to 5; two crashes | 7; not counted | 11.2; 10.8 | 22.9; 21.2 | 12; 10 |
 | All, with a wait of 1 s for the placement | 7; 268 | 6.6; 10.5 | 11.3; 21.6 | 4.7; 11 |
 | **All; two crashes** | 6; 7 | 6.4; 7.6 | **13.2; 15.0** | 6.8; 7.4 |
@@ -79,3 +79,5 @@ The first eight searches of each sum still ran, substitutes repeated them, and n
 - `tests/control/versions/test_activation_pacing.py::test_activation_is_paced_while_the_committed_version_has_another_lost_model`
 - `tests/services/test_cold_sums.py::test_first_sum_waits_for_the_stored_placement`
 - `tests/services/store/test_sweep_guard.py::test_started_store_verifies_the_manifests_of_other_nodes_at_a_limited_rate`
+
+The simulation has no inspection. With random results injected into it, 150 seeds kept every promise.
