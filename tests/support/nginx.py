@@ -4,6 +4,7 @@ import socket
 import subprocess
 from contextlib import contextmanager
 
+from tests.support.fake_serving import find_free_port
 from tests.support.machines import DEPLOY_DIRECTORY
 from tests.support.waiting import wait_until
 
@@ -34,8 +35,8 @@ def run_nginx(directory, port, http_config):
             process.kill()
 
 
-def create_server_config(cluster, port):
-    text = (DEPLOY_DIRECTORY / "nginx.conf").read_text()
+def create_server_config(cluster, port, loopback_port=None):
+    text = (DEPLOY_DIRECTORY / "nginx.conf").read_text().replace("8699", str(loopback_port or find_free_port()))
     for name, node in cluster.nodes.items():
         for default_port, service in ((8700, "gateway"), (8701, "predictor")):
             text = text.replace(f"{name}.example.com:{default_port}", f"127.0.0.1:{node.get_port(service)}")
