@@ -20,6 +20,7 @@ from expunge.errors import DamagedIdError, UnavailableError
 from expunge.formats import EPOCH_SHIFT, VERSION_CHECKSUM_KEY, VERSION_KEY, VersionHeader, VersionHistory
 from expunge.services.gateway import damaged_ids, erased_spellings, id_scan
 from expunge.storage.metadata.sqlite_metadata import SqliteMetadataStore
+from tests.support.waiting import wait_until_async
 
 SIGNED_ID, UNSIGNED_ID = "+15035550143", "15035550143"
 
@@ -242,3 +243,17 @@ async def test_refusal_after_a_recovery_waits_for_the_stored_signs(create_cluste
     search._context.tombstones = SimpleNamespace(load_index=AsyncMock(return_value=index))
     rows = await search.erased_spellings.find_rows(pa.array([UNSIGNED_ID], pa.large_string()))
     assert rows.tolist() == expected_rows
+
+
+async def test_scan_is_repeated_after_an_exception_of_a_library(create_cluster):
+    cluster = create_cluster(has_checked_ids=False, user_ids=["7.0"])
+    cluster.read_error = MemoryError
+    search = cluster.start_gateway()
+    waiter = asyncio.create_task(search.scan.wait_for_result(0))
+    await asyncio.wait([waiter, *cluster.tasks], return_when=asyncio.FIRST_COMPLETED)
+    assert not cluster.tasks[0].done()
+    with pytest.raises(UnavailableError, match="see the gateway's log"):
+        await waiter
+    cluster.read_error = None
+    await wait_until_async(lambda: search.scan.get_result(0))
+    assert await list_spellings(search, "7") == ["7.0"]

@@ -2,6 +2,9 @@
 
 import asyncio
 
+import pytest
+
+from expunge.errors import UnavailableError
 from expunge.services.gateway.grouping import GroupQueue
 from tests.support.waiting import WAIT_SECONDS
 
@@ -46,4 +49,23 @@ async def test_delayed_group_starts_once_it_is_full():
         await asyncio.sleep(0.01)
     await asyncio.wait_for(asyncio.gather(*replies), WAIT_SECONDS)
     assert groups == [[0], [1, 2, 3]]
+    task.cancel()
+
+
+async def test_exception_of_a_library_fails_only_its_group(caplog):
+    async def process_group(items):
+        if isinstance(items[0], str):
+            raise MemoryError(items[0])
+        return items
+
+    queue = GroupQueue(process_group, group_size=1, max_queued_size=10)
+    task = asyncio.create_task(queue.process_groups())
+    failing_reply = queue.submit_item("private text", 1)
+    await asyncio.wait([task, failing_reply], timeout=WAIT_SECONDS, return_when=asyncio.FIRST_COMPLETED)
+    assert not task.done()
+    with pytest.raises(UnavailableError, match="see the gateway's log"):
+        await failing_reply
+    assert await queue.submit_item(1, 1) == 1
+    assert [record.exception for record in caplog.records] == ["MemoryError"]
+    assert "private text" not in repr(vars(caplog.records[0]))
     task.cancel()

@@ -157,6 +157,12 @@ class IngestTracker:
             raise AttemptClosedError(f"the ingest attempt is closed: {attempt_id=}")
         return self.attempts.pop(attempt_id)
 
+    def check_routes(self, routes: Routes) -> None:
+        """A deposed leader can have opened an attempt with the id that its successor gave to the batch's gateway."""
+        for key, indexes in self._decode_indexes(routes).items():
+            if indexes[-1] >= len(self._shards.by_ensemble[key]):
+                raise AttemptClosedError(f"the batch has the routes of another catalog: ensemble_id={key}")
+
     def close_all_attempts(self) -> None:
         self.attempts.clear()
 

@@ -274,7 +274,9 @@ class ControlMachine:
                     self.header.large_entry_sequence,
                 )
             case protocol.CommitBatch():
-                batch_number = self._commit_batch(request, self.ingest.close_attempt(request.attempt_id))
+                ingest_attempt = self.ingest.close_attempt(request.attempt_id)
+                self.ingest.check_routes(request.routes)
+                batch_number = self._commit_batch(request, ingest_attempt)
                 self.header.change_number += request.object is not None
                 return batch_number
             case protocol.PinShard():

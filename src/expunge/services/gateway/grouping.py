@@ -2,18 +2,30 @@
 
 import asyncio
 import contextlib
+import logging
 import math
 from collections import deque
 from collections.abc import Awaitable, Callable
 from typing import Generic, TypeVar
 
-from expunge.errors import ExpungeError, OverloadedError
+from expunge.errors import ExpungeError, OverloadedError, UnavailableError
+from expunge.services.gateway.http import describe_exception
+
+logger = logging.getLogger(__name__)
 
 Item = TypeVar("Item")
 Result = TypeVar("Result")
 
 # A group that takes longer than this no longer holds back the next, up to `max_group_count` groups.
 OVERLAP_SECONDS = 0.01
+
+
+def convert_exception(error: Exception) -> ExpungeError:
+    """Return the error for the requests that await a shared task. They may repeat, since another may be the cause."""
+    if isinstance(error, ExpungeError):
+        return error
+    logger.error("a shared task failed", extra=describe_exception(error))
+    return UnavailableError("the request failed; see the gateway's log")
 
 
 class GroupQueue(Generic[Item, Result]):
@@ -77,7 +89,8 @@ class GroupQueue(Generic[Item, Result]):
             total_size += size
         try:
             results = await self._process_group(items)
-        except ExpungeError as error:
+        except Exception as cause:
+            error = convert_exception(cause)
             for reply in replies:
                 if not reply.done():
                     reply.set_exception(type(error)(str(error)))

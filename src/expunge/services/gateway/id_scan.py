@@ -29,11 +29,11 @@ from expunge.data.records.id_columns import match_phone_numbers, normalize_id_co
 from expunge.data.records.id_repairs import list_intended_ids
 from expunge.data.records.ids import FREE_FORM_TYPES
 from expunge.data.tombstones.keys import derive_key
-from expunge.errors import ExpungeError, UnavailableError
+from expunge.errors import UnavailableError
 from expunge.formats import EPOCH_SHIFT, VERSION_CHECKSUM_KEY, VERSION_KEY, Message
 from expunge.protocol import GetVersionHistory
 from expunge.services.gateway.context import GatewayContext
-from expunge.services.gateway.grouping import GroupQueue
+from expunge.services.gateway.grouping import GroupQueue, convert_exception
 from expunge.services.gateway.user_matches import UserReader
 from expunge.storage.metadata.backends import open_metadata_store
 from expunge.storage.metadata.interface import MetadataStore
@@ -177,8 +177,8 @@ class IdScan:
         try:
             self._result = await self._scan_ensemble()
             self._is_due.clear()
-        except ExpungeError as error:
-            self._last_error, has_failed = str(error), True
+        except Exception as error:
+            self._last_error, has_failed = str(convert_exception(error)), True
         self._attempt_ended.set()
         self._attempt_ended = asyncio.Event()
         if has_failed:
