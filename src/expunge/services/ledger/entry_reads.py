@@ -25,6 +25,8 @@ ENTRY_RETENTION_SECONDS = 30
 _TOMBSTONE_TYPE = np.dtype([("user_prefix", "<u4"), ("rest", f"V{TOMBSTONE_BYTES - 4}")])
 # A selection of 3,000 users also gets 0.14% of the other users' tombstones.
 _USER_BUCKET_COUNT = 2**21
+# A selection of users scans a whole entry, which takes 2 to 4 ms for 500,000 tombstones.
+_MIN_PACED_TOMBSTONE_COUNT = 50_000
 
 
 class IndexedEntry:
@@ -42,6 +44,7 @@ class IndexedEntry:
         self._shard_bounds: dict[int, tuple[int, int]] = dict(zip(listed_indexes.tolist(), bounds, strict=True))
         self._tombstones = [np.frombuffer(item.tombstones, _TOMBSTONE_TYPE) for item in entry.erasures]
         self._first_rows = np.cumsum([0, *map(len, self._tombstones)])
+        self.tombstone_count = int(self._first_rows[-1])
 
     def select_shard(self, shard_index: int) -> LedgerEntry | None:
         bounds = self._shard_bounds.get(shard_index)
@@ -82,6 +85,7 @@ class EntryReads:
         # A head includes its entry's digest, so a cached entry is never stale.
         self._entries: dict[LedgerHead, IndexedEntry] = {}
         self._indexing_lock = asyncio.Lock()
+        self._scan_lock = asyncio.Lock()
         self._large_read_lock = asyncio.Lock()
         self._next_large_read_time = 0.0
 
@@ -105,6 +109,9 @@ class EntryReads:
         select_tombstones = _create_selector(request.selection)
         while head.sequence > request.after_sequence:
             entry = self._entries.get(head) or await self._load_entry(request, head)
+            if isinstance(request.selection, bytes) and entry.tombstone_count >= _MIN_PACED_TOMBSTONE_COUNT:
+                async with self._scan_lock:
+                    await asyncio.sleep(0)  # Other calls are answered between any two scans.
             if (selected := select_tombstones(entry)) is not None:
                 entries.append(selected)
             entry.use_time, head = now, entry.parent
