@@ -81,11 +81,12 @@ class LagProbe:
                 if (error := message.error()) and error.code() != KafkaError._PARTITION_EOF:
                     raise KafkaException(error)
                 if partition := pending_partitions.pop(key := (message.topic(), message.partition()), None):
-                    if error:
+                    offset = message.offset() or 0
+                    _, end_offset = consumer.get_watermark_offsets(partition, cached=True)
+                    # An open transaction ends the readable part of a partition before `end_offset`.
+                    if error and offset >= end_offset:
                         self._end_offset_times.pop(key, None)
                     else:
-                        offset = message.offset() or 0
-                        _, end_offset = consumer.get_watermark_offsets(partition, cached=True)
                         seen_time = self._record_end_offset(key, offset, end_offset)
                         committed_until = min(committed_until, get_message_time(message) or seen_time, seen_time)
                         message_count += end_offset - offset

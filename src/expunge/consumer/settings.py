@@ -61,6 +61,8 @@ class ConsumerSettings:
             # Each message of a corrupt batch takes one fetch, which may wait for that of an idle partition.
             "fetch.wait.max.ms": 100,
             "log_level": _WARNING_LOG_LEVEL,
+            # A new partition is neither read nor measured until the next refresh, by default after 300 s.
+            "topic.metadata.refresh.interval.ms": 30_000,
         }
         if self.properties.get("group.protocol") != "consumer":  # With that protocol, the brokers set it.
             defaults["session.timeout.ms"] = _SESSION_TIMEOUT_MILLISECONDS
