@@ -11,13 +11,14 @@ from tests.support.commands import get_json_output
 from tests.support.ensembles import build_ensemble
 from tests.support.in_memory_shard import create_record
 from tests.support.restores import TEXTS, run_backup, run_restore
-from tests.support.system import create_config
+from tests.support.system import SHARD_COUNT, create_config
 from tests.support.tmpfs import fill_disk, run_on_tmpfs
 from tests.support.waiting import WAIT_SECONDS
 
 RECORD_COUNT = 2000
 TEXT_BYTES = 4000
 ENSEMBLE_BYTES = RECORD_COUNT * TEXT_BYTES
+NETWORK_MODEL_BYTES = 2 * 1024**2
 
 
 def ingest_records(client):
@@ -106,3 +107,23 @@ def test_restore_of_two_ensembles_counts_the_copy_to_the_promoted_one(tmp_path):
 
 def test_repeated_restore_counts_the_space_that_it_has_freed(tmp_path):
     run_on_tmpfs(repeat_interrupted_restore, tmp_path)
+
+
+def restore_large_models(directory):
+    config = create_config(extra='[model]\nname = "network"\n')
+    with TemporaryCluster(directory / "cluster", config, node_count=1) as cluster:
+        with cluster.create_client() as client:
+            client.ingest([create_record(f"u{index}", 0) for index in range(100)])
+            client.wait_until_settled(WAIT_SECONDS)
+        run_backup(cluster, directory / "backup")
+        cluster.stop()
+        arguments = [cluster, directory / "backup", "--discard-newer-records"]
+        set_usable_bytes(directory, SHARD_COUNT * NETWORK_MODEL_BYTES / 2)
+        assert "and needs" in run_restore(*arguments, expected_status=1)["error"]
+        assert not list_objects(cluster, epoch=1)
+        set_usable_bytes(directory, 3 * SHARD_COUNT * NETWORK_MODEL_BYTES)
+        assert run_restore(*arguments)["voting_shards"] == SHARD_COUNT
+
+
+def test_restore_counts_the_models_of_its_backup(tmp_path):
+    run_on_tmpfs(restore_large_models, tmp_path)

@@ -343,6 +343,9 @@ class Restoration:
             target_indexes = shards.catalog.get_ensemble(None).shard_indexes
             for index in target_indexes:
                 sizes[index] += max(sizes[index], max(source_sizes) // len(target_indexes))
+        for copy in self._backup.shards if self._backup else ():
+            if copy.model and copy.shard_index in sizes:
+                sizes[copy.shard_index] += copy.model.reference.size
         return sizes, sum(source_sizes)
 
     def _estimate_pending_sizes(self, shards: ShardPlan, old_state: OldState) -> dict[int, int]:
