@@ -10,6 +10,7 @@ import yaml
 
 from expunge.cli.main import create_app
 from expunge.cluster.addresses import list_seed_nodes, parse_node
+from expunge.cluster.deployment import ALL_ROLES
 from expunge.cluster.validation import check_s3_config
 from expunge.config import load_config
 from tests.support.machines import DEPLOY_DIRECTORY, REPOSITORY_DIRECTORY
@@ -107,3 +108,16 @@ def test_checksum_that_selects_the_upgrade_hook_changes_exactly_with_the_pods(se
     old, new = (render_objects(*settings)["StatefulSet"] for settings in ([], [f"--set={setting}"]))
     has_same_pods = old["spec"]["template"] == new["spec"]["template"]
     assert (old["metadata"]["annotations"] == new["metadata"]["annotations"]) == has_same_pods
+
+
+def test_pod_serves_until_the_service_has_removed_it():
+    pod = render_objects()["StatefulSet"]["spec"]["template"]["spec"]
+    command, seconds = pod["containers"][0]["lifecycle"]["preStop"]["exec"]["command"]
+    assert command == "sleep" and 0 < int(seconds) <= pod["terminationGracePeriodSeconds"] - 60
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/helm-plug-in-memory-kills-node.md")
+def test_trainers_share_no_memory_limit_with_the_quorum():
+    for container in render_objects()["StatefulSet"]["spec"]["template"]["spec"]["containers"]:
+        roles = create_app(container["args"]).parse_args(container["args"])[1].arguments.get("roles", ALL_ROLES)
+        assert not ("trainer" in roles and "controller" in roles)

@@ -33,7 +33,7 @@ spec:
     spec:
       {{- include "expunge.podFields" . | nindent 6 }}
       serviceAccountName: {{ .Values.serviceAccountName | quote }}
-      terminationGracePeriodSeconds: 60
+      terminationGracePeriodSeconds: 65
       nodeSelector: {{ toJson $nodes.nodeSelector }}
       tolerations: {{ toJson $nodes.tolerations }}
       {{- if $nodes.needsOwnMachine }}
@@ -92,6 +92,9 @@ spec:
             periodSeconds: 10
             timeoutSeconds: 10
             failureThreshold: 12
+          # Kubernetes removes the pod from the Service while it stops the container, so new connections still arrive.
+          lifecycle:
+            preStop: { exec: { command: [sleep, "5"] } }
           resources: {{ toJson $nodes.resources }}
           volumeMounts:
             - { name: data, mountPath: /var/lib/expunge }
