@@ -226,3 +226,15 @@ async def test_sums_are_exact_while_nodes_fail_and_disagree_about_members(models
         indexes = generator.sample(range(SHARD_COUNT), generator.choice([1, 2, 15]))
         cluster.change_voters(indexes[:1], indexes[1:])
         await cluster.load_version()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/sums-wait-for-slow-link.md")
+@run_in_simulated_time
+async def test_slow_link_delays_only_the_first_whole_sums_of_the_other_nodes(models):
+    cluster = await start_cluster(models)
+    cluster.network.nodes["node-0"].bytes_per_second = SLOW_BYTES_PER_SECOND / 10
+    for _ in range(5):
+        cluster.change_voters([], list(range(SHARD_COUNT)))
+        costs = await cluster.load_version()
+    # It is 7 ms without the slow link.
+    assert costs["last_node_ms"] < 100

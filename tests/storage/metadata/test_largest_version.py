@@ -1,6 +1,7 @@
 """A version that changes every voter of the largest catalog fits into one transaction."""
 
 import random
+import sys
 
 import pytest
 
@@ -57,3 +58,9 @@ async def test_entry_beside_a_nearly_full_transaction_has_few_parts():
     await (await take_over(store, b"first")).commit(changes)
     assert (await take_over(store, b"second")).state == changes.state
     assert sum(key.startswith(LOG_START_KEY) for key in store.values) < 8
+
+
+@pytest.mark.xfail(strict=True, raises=ImportError, reason="journal/bugs/leader-needs-lzma.md")
+async def test_three_largest_ensembles_are_committed_by_a_python_without_lzma(monkeypatch):
+    monkeypatch.setitem(sys.modules, "lzma", None)
+    await test_all_voter_pages_are_committed_beside_a_large_entry(3, 0)
