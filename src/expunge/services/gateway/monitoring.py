@@ -76,7 +76,7 @@ class MonitoringRoutes:
         return create_json_response(Liveness(True))
 
     async def check_readiness(self, request: Request) -> Response:
-        """Succeed while the gateway reaches a leader, its node has caught up, and it is not draining."""
+        """Succeed unless draining: a predictor with a lease, or a gateway with a leader and a caught-up node."""
         if self._stop.is_set():
             raise UnavailableError("the gateway is draining")
         if not self._has_leader():
