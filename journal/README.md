@@ -915,3 +915,16 @@ No program can decide these cases. Each entry has the argument.
 - [In an outage of the bucket, one erasure stops all predictions](bugs/serving-fence-needs-bucket.md)
 - [Repeated pauses during an outage of the archive shorten leases](bugs/serving-pauses-in-outage.md)
 - [Without a leader, a restarted predictor waits if the metadata store lacks the active version](bugs/serving-store-lacks-active-version.md)
+- [A deposed leader crashes on its successor's batch](bugs/deposed-leader-crashes-on-batch.md)
+- [A frozen leader commits to a metadata store that was rolled back to its last commit](bugs/frozen-leader-misses-rollback.md)
+- [A library's exception in a group or in the scan of the ids ends the gateway](bugs/gateway-exits-on-library-exception.md)
+- [On Kubernetes, a plug-in that exhausts the memory limit kills its whole node](bugs/helm-plug-in-memory-kills-node.md)
+- [A pod closes its ports before the Service has removed it](bugs/helm-pod-stops-before-its-endpoint.md)
+- [The consumer's lag omits messages behind an open transaction, or in a new partition](bugs/kafka-lag-misses-hidden-messages.md)
+- [On a Python without `lzma`, three large ensembles end every leader](bugs/leader-needs-lzma.md)
+- [Ingests during a large wave hold the ledger's event loop](bugs/ledger-selections-delay-writes.md)
+- [Behind nginx, a long request whose second gateway freezes too waits for an hour](bugs/nginx-second-freeze-holds-request.md)
+- [A body in small chunks takes nginx quadratic time](bugs/nginx-small-chunks.md)
+- [A restore's space check omits the backup's models](bugs/restore-space-check-omits-models.md)
+- [A predictor that has skipped the active version cannot decode it](bugs/serving-skipped-version-omits-voters.md)
+- [One slow link delays the whole sums of every node](bugs/sums-wait-for-slow-link.md)

@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from expunge.control.quorum.lease import NO_VERSION
 from expunge.control.state.deltas import apply_page_deltas
 from expunge.control.versions.activation import Announcement, VersionActivator, VersionSnapshot
 from expunge.control.versions.announced_voters import ReceivedAnnouncement
@@ -65,3 +66,24 @@ def test_predictor_with_another_announcement_of_that_number_gets_the_version_aga
     update = exchange.poll_update()
     assert list(update.page_deltas[0].changed.voters) == [0, 1, 2, 3]
     assert exchange.restore_pages(update) == create_pages(NEW_VOTERS)
+
+
+def test_skipped_version_omits_no_voter_because_it_is_sent_only_once():
+    registry = PredictorRegistry()
+    activator, announcement = VersionActivator(registry, 1, 0), ReceivedAnnouncement()
+    registry.record_poll(create_version_poll(1, "serving"), 0)
+    # Version 2 has the announced model of shard 0, and version 3 fences that shard.
+    pages = {1: OLD_VOTERS, 2: OLD_VOTERS | {0: NEW_VOTERS[0]}, 3: {index: OLD_VOTERS[index] for index in (1, 2, 3)}}
+    activator.record_announcement(Announcement(7, {0: NEW_VOTERS[0]}, {0: 7}))
+    for version, voters in pages.items():
+        activator.record_commit(VersionSnapshot(VersionHeader(version, [version]), create_pages(voters)), version)
+        activator.advance_versions(NO_VERSION, version)
+    activator.record_announcement(Announcement(8, {1: NEW_VOTERS[1]}, {1: 8}))
+    announcement.record_announcement(activator.answer_poll(create_version_poll(1), [], True, 3))
+    registry.record_poll(create_version_poll(1, "serving", loaded_versions=(2,)), 3)
+    activator.advance_versions(NO_VERSION, 3)
+    poll = create_version_poll(1, known_version=3, known_prefetch_number=announcement.number)
+    update = activator.answer_poll(poll, [], False, 3)
+    assert (announcement.number, update.active_version, update.header.version) == (8, 2, 2)
+    assert (whole_update := announcement.restore_omitted_voters(update))
+    assert apply_page_deltas(create_pages(pages[3]), whole_update) == create_pages(pages[2])

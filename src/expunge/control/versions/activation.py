@@ -333,6 +333,7 @@ class VersionActivator:
             update = VersionUpdate(
                 header, pages, prefetch_number, nodes, voters, deltas or {}, active_version, repeated
             )
-            update = self._sent_announcements.omit_known_voters(update, request.known_prefetch_number)
+            if not is_skipped:  # A skipped version is sent only once, so the predictor cannot ask for it again.
+                update = self._sent_announcements.omit_known_voters(update, request.known_prefetch_number)
             self._replies[key] = update
         return update
