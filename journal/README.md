@@ -258,9 +258,6 @@ before the split into subpackages.
 - [A plug-in's undeclared file changes, and one version gives two scores](bugs/plug-in-undeclared-file-changes-scores.md)
 - [One new machine beside an unmounted archive founds its cluster again](bugs/new-machine-misses-unmounted-archive.md)
 - [A running leader does not notice another writer in its archive](bugs/leader-misses-second-archive-writer.md)
-- [The health raises four false alarms](bugs/health-raises-false-alarms.md)
-- [Ledgers that cannot write are `healthy`](bugs/health-misses-unwritable-ledger.md)
-- [A cut link between two followers is `healthy`, and the leader's node may stop](bugs/health-misses-link-between-followers.md)
 - [gRPC clients never repeat a refusal, and some statuses mislead clients](bugs/grpc-refusals-are-not-retried.md)
 - [Concurrent exports deadlock a gateway, and abandoned receipts stall it](bugs/gateway-exports-deadlock-executor.md)
 - [The correction of a record that is numbered 0 is refused](bugs/ingest-refuses-correction-of-record-0.md)
@@ -268,6 +265,7 @@ before the split into subpackages.
 - [Predictions stop if grantors restart while no leader can commit](bugs/serving-restarted-grantors.md)
 - [A slow prediction request gets 503 under frequent erasures](bugs/serving-slow-request-fails-under-erasures.md)
 - [A third copy that is still being written makes the health `degraded`](bugs/status-copy-in-flight-degrades.md)
+- [Without a leader, a restarted predictor waits if the metadata store lacks the active version](bugs/serving-store-lacks-active-version.md)
 - [A restore revives erased users while `archive_pointer_missing` lasts](bugs/restore-misses-archive-without-pointer.md)
 - [A dead letter keeps its user's data after the erasure](bugs/dead-letters-keep-erased-data.md)
 - [Erased users outlast `--keep-days` while backups fail](bugs/failing-backups-keep-erased-users.md)
@@ -928,3 +926,10 @@ No program can decide these cases. Each entry has the argument.
 - [A restore's space check omits the backup's models](bugs/restore-space-check-omits-models.md)
 - [A predictor that has skipped the active version cannot decode it](bugs/serving-skipped-version-omits-voters.md)
 - [One slow link delays the whole sums of every node](bugs/sums-wait-for-slow-link.md)
+- [Ledgers that cannot write are `healthy`](bugs/health-misses-unwritable-ledger.md)
+- [A cut link between two followers is `healthy`, and the leader's node may stop](bugs/health-misses-link-between-followers.md)
+- [The health raises four false alarms](bugs/health-raises-false-alarms.md)
+- [A third copy that is still being written makes the health `degraded`](bugs/status-copy-in-flight-degrades.md)
+- [An outage of the archive is reported as damage, or as a member's missing mount](bugs/health-blames-archive-in-outage.md)
+- [Stores that cannot write are `healthy`](bugs/health-misses-unwritable-store.md)
+- [The health does not name a vacant seat of the quorum](bugs/health-omits-vacant-seat.md)

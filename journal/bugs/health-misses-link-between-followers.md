@@ -1,6 +1,6 @@
 # A cut link between two followers is `healthy`, and the leader's node may stop
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -12,13 +12,14 @@ The independent, model-run test of guards and alarms.
 
 ## Cause
 
-`find_stop_blocker` uses only the leader's probes. The stores report the link, but the status drops a minority's reports.
+`find_stop_blocker` used only the leader's probes. The stores reported the link, but the status dropped a minority's reports.
 
-## Proposed fix
+## Fix
 
-Raise a problem for any `unreachable_nodes` between members, and let it block the stop of the others.
+Each node's `unreachable_nodes` has the running nodes that its store cannot call. Any raises `link_down`, and blocks the stop of every node but the link's two ends,
+whose restart may be the remedy. No message is added, since 0.8.0's stores already send the list.
 
-No fix was attempted, for lack of time.
+The stores' port stands for the link. A firewall rule that blocks only the grantors' port between two followers still shows only in the predictors' logs.
 
 ## Tests
 

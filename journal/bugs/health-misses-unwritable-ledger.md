@@ -1,6 +1,6 @@
 # Ledgers that cannot write are `healthy`
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -12,14 +12,27 @@ With one such ledger, another member was reported as stoppable, and erasures got
 
 ## Cause
 
-The probe is an empty read, and no problem covers a commit that does not finish.
+The probe was an empty read, and no problem covered a ledger command that is never confirmed.
 
-## Proposed fix
+## Fix
 
-Fail the probe from a failed write until the next successful one, and report a stalled commit as `down`.
+- The probe is an empty write. It writes nothing while the database is sound, so an idle cluster still leaves its disks alone, and 0.8.0 accepts it.
+- After a failed write it fails for 2 s, because a nearly full disk may accept one page. From then on it rewrites the file's first page, and succeeds once that does.
+  The member shows as `quorum_member_down`, which blocks the stop of the others.
+- A ledger command that the leader has awaited for 5 s raises `ledger_failing`, which is `down`, whatever the cause.
 
-No fix was attempted, for lack of time.
+While a failure stands, every write also rewrites that page. The standbys test the ledger by merging the watermark that they have read, which changes no page
+and so succeeded on a broken disk.
+
+| Rejected | Why |
+|---|---|
+| Fail until the next successful write of items | In an idle cluster none follows, and the repaired member would stay down. |
+| Repeat the failed write in the probe | It could land after a change of the quorum, behind the check of its generation. |
+| `down` if most ledger probes fail | Probes time out after 2 s on a slow disk, while erasures succeed. |
+
+Cost: one `stat` for each probe, and a second fsync for each write in the 2 s after a failure.
 
 ## Tests
 
-- `tests/services/store/test_unwritable_ledger.py::test_probe_fails_after_a_failed_write`
+- `tests/services/store/test_unwritable_ledger.py`
+- `tests/services/test_shared_status.py::test_status_is_down_while_the_ledger_confirms_no_command`

@@ -1,6 +1,6 @@
 # The health raises four false alarms
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -15,19 +15,22 @@ The independent, model-run tests of availability, scale, buckets and request his
 
 ## Cause
 
-1. The newest models are only in memory, and count like segments although they are being retrained.
-2. Any predictor's `stop_reason` raises `predictions_stopped`.
-3. A shard counts as trained after any job.
-4. The leader client ranks a restarted controller's refusal above the standbys' `NotLeaderError`.
+1. The newest models are only in memory, and counted like segments although they were being retrained.
+2. Any predictor's `stop_reason` raised `predictions_stopped`. So did one that could not load a plug-in.
+3. A shard counted as trained after any job.
+4. The leader client ranked a restarted controller's refusal above the standbys' `NotLeaderError`.
 
-## Proposed fix
+## Fix
 
-In that order: report lost models as a notice; report a minority as `degraded`; count only dropped shards; prefer the answer of a standby.
-
-No fix was attempted, for lack of time. The fourth has no test.
+1. `objects_lost` omits models and checkpoints. A notice for them was not added: they count in `copies_missing`, and other problems appear if predictions suffer.
+   A store reports up to 100 of them and 100 other keys, since models could displace a lost segment from one sorted list.
+2. Refusals raise `predictors_down` while any predictor serves. A majority was the other candidate, but two dead predictors of three are `degraded` already,
+   the SDK needs only one, and workers on a bad link could outnumber the nodes.
+3. A shard counts as trained if it votes, or its last training had a slice.
+4. A standby's answer outranks `archive_unreadable`. In a cluster at rest every controller comes to refuse, so the report is only later, by their takeover timeout of 2 s.
 
 ## Tests
 
-- `tests/control/status/test_false_health.py::test_model_that_a_power_loss_has_lost_is_no_lost_object`
-- `tests/control/status/test_false_health.py::test_cluster_is_not_down_while_two_of_three_predictors_serve`
-- `tests/control/status/test_false_health.py::test_emptied_shards_that_get_records_again_are_not_below_the_floor`
+- `tests/control/status/test_false_health.py`
+- `tests/services/test_leader_retries.py::test_unreadable_archive_is_reported_only_if_no_standby_can_take_over`
+- `tests/services/store/test_copies_in_flight.py::test_lost_models_do_not_displace_a_lost_segment`

@@ -32,8 +32,7 @@ A build with another model jumped from 2% to 56% with its first trained shard. N
 
 ## Cost
 
-`healthy` no longer implies that a cluster with records answers predictions. It never did for an empty one. A first import can still be
-[`degraded` for a moment](status-copy-in-flight-degrades.md).
+`healthy` no longer implies that a cluster with records answers predictions. It never did for an empty one.
 
 ## Tests
 

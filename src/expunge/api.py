@@ -243,6 +243,12 @@ class NodeStatus(Struct, frozen=True):
     disk_id: str = ""
     # The version of its package, once it has reported.
     release: str | None = None
+    # The nodes whose stores are up, and do not answer this node's store.
+    unreachable_nodes: tuple[str, ...] = ()
+    # The third copies of new objects among `missing_copy_count`, which are no problem.
+    in_flight_copy_count: int = 0
+    # The store's last write, within a minute, has failed although the disk is not full.
+    is_disk_failing: bool = False
 
 
 class WorkerStatus(Struct, frozen=True):
@@ -269,6 +275,8 @@ class QuorumStatus(Struct, frozen=True):
     wait_reason: str | None = None
     # Rises with each stage of a change. A request may state it as a precondition.
     generation: int = 0
+    # The removed member whose seat waits for a successor.
+    vacancy: str | None = None
 
 
 class EnsembleBody(Struct, frozen=True, forbid_unknown_fields=True):

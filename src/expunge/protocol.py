@@ -487,6 +487,10 @@ class PollSweep(Request[SweepView], frozen=True):
     is_address_unconfirmed: bool = False
     # The bases among `missing_copy_count`. Empty before 0.9.0.
     missing_base_digests: tuple[str, ...] = ()
+    # The third copies among `missing_copy_count` that their writers may still be sending. 0 before 0.9.0.
+    in_flight_copy_count: int = 0
+    # The store's last write has failed, although the disk is not full. False before 0.9.0.
+    is_disk_failing: bool = False
 
 
 # Gateways

@@ -10,7 +10,14 @@ from msgspec.structs import replace
 from expunge import formats, protocol
 from expunge.catalog import create_default_catalog
 from expunge.config import NodeConfig, ProcessSettings
-from expunge.errors import CatalogChangedError, ClusterReplacedError, NotLeaderError, OverloadedError, UnavailableError
+from expunge.errors import (
+    ArchiveUnreadableError,
+    CatalogChangedError,
+    ClusterReplacedError,
+    NotLeaderError,
+    OverloadedError,
+    UnavailableError,
+)
 from expunge.services import leader_client
 from expunge.services.gateway.erasure_requests import ErasureTargets
 from expunge.services.gateway.erasures import ErasureService
@@ -126,3 +133,18 @@ async def test_erasure_is_refused_only_if_no_earlier_call_may_have_stored_it(set
 
     with pytest.raises(UnavailableError if is_reply_lost else refusal_type, match="refused"):
         await LeaderClient(SimpleNamespace(call=call_controller), settings).call(protocol.SubmitErasures([]))
+
+
+@pytest.mark.parametrize("has_standbys", [True, False])
+async def test_unreadable_archive_is_reported_only_if_no_standby_can_take_over(settings, has_standbys):
+    nodes = tuple(NodeConfig(f"node-{index}", f"host-{index}") for index in range(3))
+    settings = replace(settings, config=replace(settings.config, cluster=replace(settings.config.cluster, nodes=nodes)))
+
+    async def call_controller(host, port, request, timeout_seconds):
+        if has_standbys and host != "host-0":
+            raise NotLeaderError(f"{host} is a standby")
+        raise ArchiveUnreadableError("start with --skip-archive-check")
+
+    leader = LeaderClient(SimpleNamespace(call=call_controller), settings)
+    with pytest.raises(UnavailableError, match="is a standby" if has_standbys else "--skip-archive-check"):
+        await leader.call(protocol.GetClusterStatus(), timeout_seconds=0)

@@ -10,6 +10,7 @@ import pytest
 from expunge import protocol
 from expunge.api import ClusterStatus
 from expunge.config import ProcessSettings
+from expunge.control.leader.term import LEDGER_TIMEOUT_SECONDS
 from expunge.errors import NotLeaderError
 from expunge.services.controller import leadership, standby
 from expunge.services.controller.quorum_driver import QuorumDriver
@@ -29,7 +30,8 @@ def settings(tmp_path):
     return ProcessSettings(role="controller", node=node, node_directory=str(tmp_path), config=config, secrets=SECRETS)
 
 
-async def test_concurrent_status_requests_share_one_status_and_none_gets_an_earlier_one(settings, monkeypatch):
+async def create_term(settings, monkeypatch):
+    """Return the term, its commit log and its quorum driver."""
     store = FaultyStore()
     follower = standby.Standby(settings.config, store, bytes.fromhex(SECRETS.tombstone_key), None)
     state = await follower.take_over(await read_position(store), b"node-0/leader")
@@ -47,7 +49,22 @@ async def test_concurrent_status_requests_share_one_status_and_none_gets_an_earl
     term = leadership.Leadership(
         settings, follower.log, state, AsyncMock(), AsyncMock(), QuorumProbe(settings), guard, driver, AsyncMock()
     )
-    create_status, commit_changes, may_commit = leadership.create_status, follower.log.commit, asyncio.Event()
+    monkeypatch.setattr(driver, "run_steps", AsyncMock())
+    return term, follower.log, driver
+
+
+async def test_status_is_down_while_the_ledger_confirms_no_command(settings, monkeypatch):
+    term, _, driver = await create_term(settings, monkeypatch)
+    for wait_seconds, is_failing in ((LEDGER_TIMEOUT_SECONDS - 1, False), (LEDGER_TIMEOUT_SECONDS + 1, True)):
+        monkeypatch.setattr(term.leader, "get_ledger_wait_seconds", Mock(return_value=wait_seconds))
+        problems = term._create_status(protocol.GetClusterStatus()).problems
+        assert (("ledger_failing", "down") in [(item.code, item.severity) for item in problems]) == is_failing
+    await driver.close()
+
+
+async def test_concurrent_status_requests_share_one_status_and_none_gets_an_earlier_one(settings, monkeypatch):
+    term, log, driver = await create_term(settings, monkeypatch)
+    create_status, commit_changes, may_commit = leadership.create_status, log.commit, asyncio.Event()
     status_count = 0
 
     def create_numbered_status(*arguments):
@@ -66,8 +83,7 @@ async def test_concurrent_status_requests_share_one_status_and_none_gets_an_earl
         ).leader_node
 
     monkeypatch.setattr(leadership, "create_status", create_numbered_status)
-    monkeypatch.setattr(follower.log, "commit", commit_later)
-    monkeypatch.setattr(driver, "run_steps", AsyncMock())
+    monkeypatch.setattr(log, "commit", commit_later)
     async with asyncio.TaskGroup() as tasks:
         running_term = tasks.create_task(term.run_term())
         requests = asyncio.gather(*(request_status() for _ in range(500)))

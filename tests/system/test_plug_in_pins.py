@@ -63,7 +63,7 @@ def test_restarted_process_with_other_weights_neither_serves_nor_trains(
         score = ingest_records(cluster, client, RECORDS[1:])
         write_base(base_path, -2)
         cluster.signal_processes(signal.SIGKILL, role="predictor", node="node-0")
-        wait_until(lambda: expected_text in get_problem_message(client, "predictions_stopped"))
+        wait_until(lambda: expected_text in get_problem_message(client, "predictors_down"))
         assert [is_ready(cluster, index) for index in range(3)] == [False, True, True]
         assert [find_score(cluster, index) for index in range(3)] == [None, score, score]
 

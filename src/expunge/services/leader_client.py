@@ -9,6 +9,7 @@ from typing import Protocol
 
 from expunge.config import NodeConfig, ProcessSettings
 from expunge.errors import (
+    ArchiveUnreadableError,
     CatalogChangedError,
     ClusterReplacedError,
     NotLeaderError,
@@ -33,6 +34,13 @@ RETRY_DELAY_SECONDS = 0.05
 STATUS_INTERVAL_SECONDS = 0.05
 # The most informative first.
 _INFORMATIVE_ERROR_TYPES = (ClusterReplacedError, RolledBackError, NotLeaderError)
+
+
+def _select_error(errors: list[UnavailableError]) -> UnavailableError:
+    """Only a controller that has just started needs the archive, so a standby may take over despite that refusal."""
+    if any(isinstance(error, NotLeaderError) for error in errors):
+        errors = [error for error in errors if not isinstance(error, ArchiveUnreadableError)]
+    return max(errors, key=lambda error: [isinstance(error, item) for item in _INFORMATIVE_ERROR_TYPES])
 
 
 class LeaderCaller(Protocol):
@@ -159,7 +167,7 @@ class LeaderClient:
         if leaders := [node for probe in finished if (node := probe.result())]:
             self._leader, self._standby_error, self._success_time = leaders[0], None, time.monotonic()
             return leaders[0]
-        error = max(errors.values(), key=lambda error: [isinstance(error, item) for item in _INFORMATIVE_ERROR_TYPES])
+        error = _select_error(list(errors.values()))
         self._standby_error = error if isinstance(error, NotLeaderError) else None
         return error
 

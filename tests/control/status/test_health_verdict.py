@@ -35,6 +35,9 @@ def get_verdict(driver):
         ({"predictor_count": 2}, ("degraded", ["predictors_down"])),
         ({"nodes": NODES[:2]}, ("degraded", ["store_down"])),
         ({"missing_copy_count": 1}, ("degraded", ["copies_missing"])),
+        ({"missing_copy_count": 2, "in_flight_copy_count": 1}, ("degraded", ["copies_missing"])),
+        ({"missing_copy_count": 2, "in_flight_copy_count": 2}, ("healthy", [])),
+        ({"is_disk_failing": True}, ("degraded", ["disk_failing"])),
         ({"lost_keys": ("shard-0/1-segment",)}, ("degraded", ["objects_lost"])),
         ({"bucket_error": "S3 AccessDenied"}, ("degraded", ["bucket_failing"])),
         ({"has_unread_data": True}, ("degraded", ["unread_data"])),
@@ -158,7 +161,7 @@ def test_quorum_of_two_stays_degraded_after_the_removal_of_the_lost_node():
     assert "quorum_too_small" in [problem.code for problem in status.problems]
 
 
-@pytest.mark.parametrize(("reporter_count", "expected_codes"), [(1, []), (2, ["store_down"])])
+@pytest.mark.parametrize(("reporter_count", "expected_codes"), [(1, ["link_down"]), (2, ["store_down"])])
 def test_store_that_polls_is_down_if_most_peers_cannot_call_it(reporter_count, expected_codes):
     driver = ControlDriver()
     send_reports(driver)

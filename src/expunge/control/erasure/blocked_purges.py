@@ -11,7 +11,7 @@ from expunge.catalog import get_ensemble_id
 from expunge.control.nodes.membership import Membership
 from expunge.control.state.entities import Shard
 from expunge.control.state.shard_table import ShardTable
-from expunge.data.objects.object_kinds import ObjectKind, get_object_kind
+from expunge.data.objects.object_kinds import get_object_kind
 from expunge.formats import get_shard_group, parse_object_key
 from expunge.protocol import PollSweep
 
@@ -20,7 +20,6 @@ MIN_FAILED_REWRITE_SECONDS = 60
 MIN_FAILED_REWRITE_COUNT = 3
 # If the stores report a lost object of the shard, one failure suffices, unless a rewrite succeeds within this time.
 LOST_OBJECT_DELAY_SECONDS = 10
-_RECOMPUTABLE_KINDS = (ObjectKind.MODEL, ObjectKind.CHECKPOINT)
 
 
 @dataclass(slots=True)
@@ -41,7 +40,7 @@ def _get_group(shard: Shard) -> str:
 def _find_lost_groups(reports: Iterable[PollSweep]) -> set[str]:
     """Return the groups that have lost an object which no job can recompute."""
     keys = (key for report in reports for key in report.lost_keys)
-    return {parse_object_key(key)[0] for key in keys if get_object_kind(key) not in _RECOMPUTABLE_KINDS}
+    return {parse_object_key(key)[0] for key in keys if not get_object_kind(key).is_training_output}
 
 
 def _delays_purge(shard: Shard) -> bool:

@@ -137,7 +137,8 @@ def create_quorum_status(progress: QuorumProgress) -> QuorumStatus:
     change = progress.quorum.change
     names = [node.name for node in progress.quorum.members]
     description = f"{change.action} {change.node.name}" if change else None
-    return QuorumStatus(names, description, progress.wait_reason, progress.quorum.generation)
+    vacancy = progress.quorum.vacancy.name if progress.quorum.vacancy else None
+    return QuorumStatus(names, description, progress.wait_reason, progress.quorum.generation, vacancy)
 
 
 def _create_next_record(quorum: Quorum, change: QuorumChange | None) -> Quorum:

@@ -73,12 +73,23 @@ def _describe_missing_base(machine: ControlMachine, ensemble: EnsembleDefinition
     )
 
 
+def create_refusal_problem(machine: ControlMachine, message: str) -> Problem:
+    """Some predictors refuse requests. As with those that do not report, the cluster is down only if none serves."""
+    promoted_id = machine.shards.catalog.promoted_id
+    polls = (predictor.poll for predictor in machine.predictors.list_serving())
+    is_serving = any(not poll.stop_reason and promoted_id not in dict(poll.model_errors) for poll in polls)
+    return create_problem("predictors_down" if is_serving else "predictions_stopped", message)
+
+
 def list_ensemble_problems(machine: ControlMachine) -> Iterator[Problem]:
     """Yield the models that cannot be loaded, and the problems of the unpromoted ensembles."""
     for ensemble in machine.shards.catalog.ensembles:
         shards = machine.shards.by_ensemble[ensemble.id]
         if error := _find_model_error(machine, ensemble):
-            yield create_problem("predictions_stopped" if shards[0].is_promoted else "ensemble_failing", f"{error}.")
+            if shards[0].is_promoted:
+                yield create_refusal_problem(machine, f"{error}.")
+            else:
+                yield create_problem("ensemble_failing", f"{error}.")
         if ensemble.check_error:
             yield create_problem("model_nonconforming", f"In ensemble {ensemble.name}, {ensemble.check_error}.")
         if message := _describe_missing_base(machine, ensemble):

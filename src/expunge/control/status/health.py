@@ -1,7 +1,7 @@
 """The health verdict. The status page, `expunge status`, `--wait-healthy`, the metrics and the alerts only display it.
 
 To add a problem, add its code to PROBLEM_SEVERITIES and to docs/reference/health.md, and yield `create_problem(...)`:
-here if the fields of `ClusterStatus` imply it, or else in `_list_leader_problems` of `status.py`.
+here if the fields of `ClusterStatus` imply it, or else in `_list_leader_problems` of `summary.py`.
 """
 
 import itertools
@@ -26,6 +26,7 @@ PROBLEM_SEVERITIES: dict[str, Severity] = {
     "no_predictors": "down",
     "predictions_stopped": "down",
     "no_voters": "down",
+    "ledger_failing": "down",
     "overloaded": "degraded",
     "new_leader": "degraded",
     "no_trainers": "degraded",
@@ -33,6 +34,7 @@ PROBLEM_SEVERITIES: dict[str, Severity] = {
     "quorum_too_small": "degraded",
     "zone_at_risk": "degraded",
     "store_down": "degraded",
+    "link_down": "degraded",
     "trainers_down": "degraded",
     "predictors_down": "degraded",
     "version_not_loaded": "degraded",
@@ -44,6 +46,7 @@ PROBLEM_SEVERITIES: dict[str, Severity] = {
     "duplicate_node": "degraded",
     "bucket_failing": "degraded",
     "disk_full": "degraded",
+    "disk_failing": "degraded",
     "certificate_expired": "degraded",
     "secrets_invalid": "degraded",
     "deadline_missed": "degraded",
@@ -70,6 +73,7 @@ PROBLEM_SEVERITIES: dict[str, Severity] = {
     "upgrade_in_progress": "notice",
     "upgrade_unfinalized": "notice",
     "quorum_changing": "notice",
+    "quorum_seat_vacant": "notice",
     "no_records": "notice",
     "first_training": "notice",
 }
@@ -132,6 +136,8 @@ def _list_process_problems(status: ClusterStatus, removed_node_count: int) -> It
     nodes = status.nodes
     if names := [node.name for node in nodes if not node.is_store_up]:
         yield create_problem("store_down", f"No answer from the store on {', '.join(names)}. Purges wait for it.")
+    if links := [f"from {node.name} to {peer_name}" for node in nodes for peer_name in node.unreachable_nodes]:
+        yield create_problem("link_down", f"{len(links):,} link(s) between running nodes fail, such as {links[0]}.")
     if status.unreachable_services:
         yield create_problem("quorum_member_down", f"No answer from: {', '.join(status.unreachable_services)}.")
     if (quorum := status.quorum) and len(quorum.members) < MIN_MEMBER_COUNT <= len(nodes) + removed_node_count:
@@ -139,6 +145,11 @@ def _list_process_problems(status: ClusterStatus, removed_node_count: int) -> It
     if quorum and quorum.change:
         reason = f", and waits: {quorum.wait_reason}" if quorum.wait_reason else ""
         yield create_problem("quorum_changing", f"`quorum {quorum.change}` is in progress{reason}.")
+    elif quorum and quorum.vacancy:
+        yield create_problem(
+            "quorum_seat_vacant",
+            f"The quorum has {len(quorum.members)} members, and no successor for {quorum.vacancy}. Start another node.",
+        )
     if status.leader_uptime_seconds is not None and status.leader_uptime_seconds < CONTACT_TIMEOUT_SECONDS:
         # Until one timeout has passed, a missing report proves neither that a process is up nor that it is down.
         yield create_problem("new_leader", f"{status.leader_node} has just become the leader, and awaits reports.")
@@ -176,9 +187,12 @@ def _list_zone_problems(status: ClusterStatus) -> Iterator[Problem]:
 def _list_storage_problems(status: ClusterStatus) -> Iterator[Problem]:
     if names := [node.name for node in status.nodes if node.is_disk_full]:
         yield create_problem("disk_full", f"No disk space for new records on {', '.join(names)}.")
+    if names := [node.name for node in status.nodes if node.is_disk_failing]:
+        yield create_problem("disk_failing", f"The store cannot write to its disk on {', '.join(names)}.")
     # `store_down` and `new_leader` cover the other nodes.
     reporting_nodes = [node for node in status.nodes if node.is_store_up and node.has_reported]
-    if counts := _format_node_counts((node.name, node.missing_copy_count) for node in reporting_nodes):
+    overdue_counts = ((node.name, node.missing_copy_count - node.in_flight_copy_count) for node in reporting_nodes)
+    if counts := _format_node_counts(overdue_counts):
         yield create_problem("copies_missing", f"Object copies are missing: {counts}.")
 
 
@@ -198,8 +212,8 @@ def _list_erasure_problems(status: ClusterStatus) -> Iterator[Problem]:
 def _list_shard_problems(status: ClusterStatus) -> Iterator[Problem]:
     nonempty_shards = [shard for shard in status.shards if shard.state != "empty"]
     # A shard that awaits its first training was never dropped, and a first import can take days.
-    # A restore resets `training_count`, and keeps `slice_count`.
-    trained_count = sum(bool(shard.training_count or shard.slice_count) for shard in nonempty_shards)
+    # That includes one whose last training found no records. A restore resets `training_count`, but not `slice_count`.
+    trained_count = sum(shard.state == "voting" or shard.slice_count > 0 for shard in nonempty_shards)
     is_new = not any(shard.training_count or shard.slice_count or shard.error for shard in status.shards)
     if not nonempty_shards:
         yield create_problem("no_records", "The cluster has no records. Predictions fail until some are imported.")

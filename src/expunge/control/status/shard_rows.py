@@ -98,7 +98,7 @@ class PromotedRows:
 def _get_drop_reason(shard: Shard) -> str:
     if shard.record.has_failed_audit:
         return "failed_audit"
-    if shard.record.training_count == 0:
+    if shard.record.training_count == 0 or shard.record.slice_count == 0:
         return "first_training"
     return "erasure" if shard.record.required_sequence > shard.record.trained_sequence else "no_model"
 

@@ -36,6 +36,10 @@ def find_stop_blocker(status: ClusterStatus, node: NodeConfig) -> str | None:
         return f"the cluster has fewer than {REPLICA_COUNT} nodes"
     if not all(item.is_store_up and item.has_reported for item in other_nodes):
         return "the store of another node is down"
+    if any(name != node.name for item in other_nodes for name in item.unreachable_nodes):
+        return "two other nodes cannot reach each other"
+    if any(item.is_disk_failing for item in other_nodes):
+        return "the store of another node cannot write"
     if any(item.missing_copy_count for item in other_nodes):
         return "another node lacks copies"
     has_other_predictors = any(item.predictor_count for item in other_nodes)

@@ -30,9 +30,14 @@ from expunge.control.scheduling.retrain_estimate import (
     estimate_recovery_work,
 )
 from expunge.control.state.recovery_report import describe_findings
-from expunge.control.status.ensemble_status import create_ensemble_status, list_ensemble_problems
+from expunge.control.status.ensemble_status import (
+    create_ensemble_status,
+    create_refusal_problem,
+    list_ensemble_problems,
+)
 from expunge.control.status.health import CONTACT_TIMEOUT_SECONDS, add_verdict, create_problem
 from expunge.control.status.shard_rows import NO_BATCH_NUMBER, PromotedRows, ShardRows
+from expunge.data.objects.object_kinds import get_object_kind
 from expunge.protocol import PollSweep, is_worker_name
 
 # Programs that predate `problems` find these in `warnings`.
@@ -128,7 +133,7 @@ def _get_ensemble_fields(machine: ControlMachine, ensemble: EnsembleDefinition, 
 def _list_serving_problems(machine: ControlMachine) -> Iterator[Problem]:
     if polls := [item.poll for item in machine.predictors.list_predictors() if item.poll.stop_reason]:
         names = ", ".join(sorted({poll.node_name for poll in polls}))
-        yield create_problem("predictions_stopped", f"Predictors on {names} refuse requests: {polls[0].stop_reason}.")
+        yield create_refusal_problem(machine, f"Predictors on {names} refuse requests: {polls[0].stop_reason}.")
     activation = machine.activation
     if (waited_seconds := machine.now - activation.waiting_since) > MAX_ACTIVATION_SECONDS:
         yield create_problem(
@@ -221,7 +226,8 @@ def _list_leader_problems(machine: ControlMachine) -> Iterator[Problem]:
         yield create_problem("node_slow", f"Jobs take far longer on {', '.join(names)} than on the other nodes.")
     if names := list_slow_disks(reports):
         yield create_problem("disk_slow", f"The disk is far slower on {', '.join(names)} than on the other nodes.")
-    lost_keys = sorted({key for report in reports for key in report.lost_keys})
+    reported_keys = {key for report in reports for key in report.lost_keys}
+    lost_keys = sorted(key for key in reported_keys if not get_object_kind(key).is_training_output)
     # A member reads only from members, so a draining store may have the copies. They count as missing meanwhile.
     if lost_keys and not machine.membership.draining_stores:
         yield create_problem("objects_lost", f"{len(lost_keys)} object(s) have no valid copy, such as {lost_keys[0]}.")
@@ -341,6 +347,7 @@ def _list_nodes(machine: ControlMachine) -> list[NodeStatus]:
     trainer_counts, predictor_counts = _count_processes(machine)
     live_names = _find_live_store_names(machine)
     uncounted_names = _find_uncounted_names(machine, live_names)
+    live_nodes = {machine.membership.members[name].record.node for name in live_names}
     nodes = []
     for name, member in sorted(machine.membership.members.items()):
         is_store_up = name in live_names
@@ -350,14 +357,19 @@ def _list_nodes(machine: ControlMachine) -> list[NodeStatus]:
             node = replace(
                 node,
                 missing_copy_count=report.missing_copy_count,
+                in_flight_copy_count=report.in_flight_copy_count,
                 free_bytes=report.free_bytes,
                 is_disk_full=report.is_disk_full,
+                is_disk_failing=report.is_disk_failing,
                 oldest_unwritten_seconds=report.oldest_unwritten_seconds,
                 has_reported=True,
                 release=report.release,
             )
+        if report and is_store_up:
+            peer_names = tuple(peer.name for peer in report.unreachable_nodes if peer in live_nodes)
+            node = replace(node, unreachable_nodes=peer_names)
         if name in uncounted_names:
-            node = replace(node, missing_copy_count=max(1, node.missing_copy_count))
+            node = replace(node, missing_copy_count=max(1, node.missing_copy_count), in_flight_copy_count=0)
         if report and is_store_up and machine.now - machine.start_time >= CONTACT_TIMEOUT_SECONDS:
             node = replace(
                 node,

@@ -24,6 +24,11 @@ class ObjectKind(enum.Enum):
         """Objects of the other kinds can be recomputed."""
         return self in (ObjectKind.BATCH, ObjectKind.SEGMENT, ObjectKind.MARKERS)
 
+    @property
+    def is_training_output(self) -> bool:
+        """A train job recomputes a lost object of these kinds to the same bits, without an operator."""
+        return self in (ObjectKind.MODEL, ObjectKind.CHECKPOINT)
+
 
 def is_copied_batch_key(key: str) -> bool:
     return key.startswith(f"{BATCH_GROUP}/") and f"-{COPIED_BATCH_PREFIX}" in key

@@ -32,6 +32,7 @@ from expunge.storage.archive.records import MissingKeysError, get_id_rules, get_
 from expunge.storage.archive.search import find_archives
 from expunge.storage.ledger.client import Ledger, decode_entry, get_entry_head
 from expunge.storage.quorum_view import open_quorum_view
+from expunge.transport.quorum import QuorumError
 from expunge.transport.rpc import RpcPool
 from expunge.transport.secrets_file import create_internal_pool
 
@@ -54,6 +55,8 @@ SCRUBBED_BYTES_PER_SECOND = 10_000
 # The leader decodes a read on its event loop.
 ERASURES_PER_READ = 1000
 REPAIR_NOTICE_SECONDS = 86_400
+# A file or a member is blamed after this many failures in a row, after each of which the leader could open the archive.
+MIN_BLAMED_FAILURE_COUNT = 3
 
 
 class ArchiveAccess(Message, frozen=True):
@@ -98,6 +101,16 @@ class ArchiveVerifier:
             if await archive.has_marker(record.marker):
                 return archive
         raise UnavailableError(search.error or f"{record.location} has no archive of this cluster")
+
+
+class _Failure(NamedTuple):
+    error: str
+    # See MIN_BLAMED_FAILURE_COUNT. In an outage of the archive, it stays 0.
+    local_count: int
+
+    @property
+    def is_local(self) -> bool:
+        return self.local_count >= MIN_BLAMED_FAILURE_COUNT
 
 
 class ScrubResult(NamedTuple):
@@ -161,12 +174,20 @@ class ArchiveMonitor:
         # Blocks are verified from the archive's head to its start. This is the last entry of the next one.
         self._scrub_head = LedgerHead()
         self._scrub_time = time.monotonic() + MIN_SCRUB_PAUSE_SECONDS
-        self._scrub_error: str | None = None
+        self._scrub_failure: _Failure | None = None
+        # By name, for the members whose last answer is a denial.
+        self._member_failures: dict[str, _Failure] = {}
         self._repaired_count, self._repair_time = 0, -math.inf
 
     def list_problems(self) -> Iterator[Problem]:
         accesses = [(name, access) for name, access in sorted(self._member_accesses.items()) if access]
-        if errors := [(name, access.error) for name, access in accesses if access.error and access.has_credentials]:
+        failures = [*self._member_failures.values(), self._scrub_failure]
+        if error := next((failure.error for failure in failures if failure and not failure.is_local), None):
+            yield create_problem(
+                "archive_lagging",
+                f"A check of the ledger archive has failed ({error}). Acknowledgments and purges wait while it fails.",
+            )
+        if errors := [(name, item.error) for name, item in sorted(self._member_failures.items()) if item.is_local]:
             yield create_problem(
                 "archive_not_shared",
                 f"{', '.join(name for name, _ in errors)} cannot see the leader's ledger archive ({errors[0][1]}), and"
@@ -190,8 +211,8 @@ class ArchiveMonitor:
                 f"No pointer can be written into the previous location of the ledger archive ({error}), so a snapshot"
                 f" from before the move could miss later erasures. {advice}",
             )
-        if self._scrub_error:
-            yield create_problem("archive_damaged", f"The ledger archive cannot be verified: {self._scrub_error}.")
+        if (failure := self._scrub_failure) and failure.is_local:
+            yield create_problem("archive_damaged", f"The ledger archive cannot be verified: {failure.error}.")
         if time.monotonic() < self._repair_time + REPAIR_NOTICE_SECONDS:
             yield create_problem(
                 "archive_repaired",
@@ -218,6 +239,11 @@ class ArchiveMonitor:
             task_group.create_task(self._update_location())
             task_group.create_task(self._verify_members())
             task_group.create_task(self._maintain_blocks())
+
+    async def _classify_failure(self, error: str, previous: _Failure | None) -> _Failure:
+        """Open the archive as a member does, to tell an outage from the fault of one file or member."""
+        access = await ArchiveVerifier(self._settings).verify_access(VerifyArchiveAccess(self._session.record, 0, 0))
+        return _Failure(error, 0 if access.error else 1 + (previous.local_count if previous else 0))
 
     async def _wait_for_archive(self) -> LedgerArchive:
         while self._session.archive is None:
@@ -272,7 +298,7 @@ class ArchiveMonitor:
             while True:
                 members = view.get_quorum().members
                 peers = [node for node in members if node.name != self._settings.node.name]
-                self._member_accesses = {}
+                self._member_accesses, self._member_failures = {}, {}
                 self._update_sharing(len(peers))
                 async with asyncio.TaskGroup() as task_group:
                     tasks = [task_group.create_task(self._verify_member(pool, node, len(peers))) for node in peers]
@@ -293,7 +319,13 @@ class ArchiveMonitor:
                 # The health reports the member as down, and its last answer stands.
                 self._member_accesses.setdefault(node.name, None)
             self._update_sharing(peer_count)
-            is_confirmed = self._member_accesses[node.name] == ArchiveAccess()
+            if (answer := self._member_accesses[node.name]) and answer.error and answer.has_credentials:
+                previous = self._member_failures.get(node.name)
+                self._member_failures.setdefault(node.name, _Failure(answer.error, 0))
+                self._member_failures[node.name] = await self._classify_failure(answer.error, previous)
+            else:
+                self._member_failures.pop(node.name, None)
+            is_confirmed = answer == ArchiveAccess()
             await asyncio.sleep(CHECK_INTERVAL_SECONDS if is_confirmed else RETRY_INTERVAL_SECONDS)
 
     def _is_access_denied(self) -> bool:
@@ -311,7 +343,8 @@ class ArchiveMonitor:
         """One task compacts and verifies, so that no file is deleted between its listing and its read."""
         open_block_index = get_block_index((await self._wait_for_archive()).head.sequence)
         while True:
-            await asyncio.sleep(CHECK_INTERVAL_SECONDS)
+            is_undecided = self._scrub_failure and self._scrub_failure.local_count and not self._scrub_failure.is_local
+            await asyncio.sleep(RETRY_INTERVAL_SECONDS if is_undecided else CHECK_INTERVAL_SECONDS)
             archive = await self._wait_for_archive()
             try:
                 while open_block_index < get_block_index(archive.head.sequence):
@@ -319,10 +352,11 @@ class ArchiveMonitor:
                     await self._compact_block(archive, open_block_index)
                     open_block_index += 1
                 await self._scrub_archive(archive)
-                self._scrub_error = None
+                self._scrub_failure = None
+            except QuorumError:
+                self._scrub_failure = None  # The ledger has failed, which other problems report.
             except UnavailableError as error:
-                # During an outage, the health has `archive_lagging`.
-                self._scrub_error = str(error) if self._session.archive else None
+                self._scrub_failure = await self._classify_failure(str(error), self._scrub_failure)
 
     async def _compact_block(self, archive: LedgerArchive, block_index: int) -> None:
         if not await archive.compact_block(block_index):

@@ -30,7 +30,7 @@ from expunge.services.controller.archive_client import ArchiveSession
 from expunge.services.controller.archive_monitor import ArchiveMonitor
 from expunge.services.controller.archive_probe import wait_for_local_archive_failure
 from expunge.services.controller.ledger_commands import execute_ledger_command
-from expunge.services.controller.ledger_probe import LedgerOutageMonitor
+from expunge.services.controller.ledger_probe import LedgerOutageMonitor, list_ledger_problems
 from expunge.services.controller.model_inventory import watch_models
 from expunge.services.controller.quorum_driver import QuorumDriver
 from expunge.services.controller.quorum_probe import QuorumProbe
@@ -301,6 +301,7 @@ class Leadership:
         median_commit_seconds = statistics.median(self._commit_durations)
         unreachable_services = self._probe.list_unreachable_services()
         quorum = create_quorum_status(self._quorum_driver.get_progress())
+        ledger_wait_seconds = self.leader.get_ledger_wait_seconds(time.monotonic())
         return create_status(
             self.leader.machine,
             self._node_name,
@@ -308,7 +309,7 @@ class Leadership:
             unreachable_services,
             quorum,
             request.ensemble_name,
-            self._archive_monitor.list_problems(),
+            [*list_ledger_problems(ledger_wait_seconds), *self._archive_monitor.list_problems()],
             self._promoted_rows,
         )
 

@@ -7,9 +7,11 @@ No controller can take over without the ledger, so a resignation would only stop
 import asyncio
 import math
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
+from expunge.api import Problem
 from expunge.control.leader.term import LEDGER_TIMEOUT_SECONDS
+from expunge.control.status.health import create_problem
 from expunge.errors import UnavailableError
 from expunge.protocol import Request
 from expunge.storage.ledger.client import WATERMARK_KEY, Ledger
@@ -34,6 +36,16 @@ async def probe_ledger_write(ledger: Ledger) -> bool:
     except (UnavailableError, TimeoutError):
         return False
     return True
+
+
+def list_ledger_problems(wait_seconds: float) -> Iterator[Problem]:
+    """`wait_seconds` is the age of the leader's oldest unconfirmed ledger command."""
+    if wait_seconds > LEDGER_TIMEOUT_SECONDS:
+        yield create_problem(
+            "ledger_failing",
+            f"No majority of the ledger's nodes has confirmed a command for {wait_seconds:.0f} s, so erasures and"
+            " ingest fail. Read ledger.log on the members of the quorum.",
+        )
 
 
 class LedgerOutageMonitor:

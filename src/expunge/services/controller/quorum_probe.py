@@ -17,7 +17,7 @@ from expunge.control.quorum.grantor import RenewLease
 from expunge.control.quorum.lease import NO_VERSION
 from expunge.errors import ExpungeError, NotLeaderError
 from expunge.protocol import ProbeLeader, Request
-from expunge.storage.ledger.protocol import ReadItems
+from expunge.storage.ledger.protocol import WriteItems
 from expunge.storage.quorum_view import open_quorum_view
 from expunge.transport.quorum import gather_replies
 from expunge.transport.rpc import RpcPool
@@ -35,8 +35,8 @@ MAX_BLOCKED_SECONDS = PROBE_TIMEOUT_SECONDS / 2
 _BLOCK_CHECK_SECONDS = 0.1
 _PROBE_REQUESTS: dict[Service, Request[Any]] = {
     "controller": ProbeLeader(),
-    # A ledger node answers a read only after it has caught up with its peers.
-    "ledger": ReadItems([]),
+    # A ledger node answers only after it has caught up with its peers, and fails an empty write while it cannot write.
+    "ledger": WriteItems([]),
     # A grantor answers only after it has reached a leader. It grants nothing for a request without a version.
     "grantor": RenewLease("probe", NO_VERSION, NO_VERSION),
 }

@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import logging
 import os
 import secrets
 import sqlite3
@@ -37,6 +38,10 @@ from expunge.storage.ledger.protocol import (
     get_prefix_end,
 )
 
+logger = logging.getLogger(__name__)
+
+# A probe fails for this long after a failed write, since a nearly full disk accepts small ones. Merges repeat sooner.
+_WRITE_FAILURE_SECONDS = 2
 _FILE_NAME = "ledger.sqlite"
 _DAMAGED_FILE_NAME = "damaged.sqlite"
 _SCHEMA = """
@@ -108,6 +113,8 @@ class LedgerDatabase:
         self._scrubbed_row_id = 0
         self._file_scrubber, self._log_scrubber = FileScrubber(), FileScrubber()
         self._next_scrub_time = self._wave_end_time = 0.0
+        # When a write of items last failed. None once a later write has reached the disk.
+        self._write_failure_time: float | None = None
 
     def _connect(self) -> sqlite3.Connection:
         create_directory(self.path.parent)
@@ -223,7 +230,25 @@ class LedgerDatabase:
                 self.write_items(page)
 
     def write_items(self, items: list[LedgerItem]) -> None:
-        """Merge `items` in one durable transaction, which also saves `peer_cursors`."""
+        """Merge `items` durably. Without items, raise if the database cannot write, and usually write nothing."""
+        if (failure_time := self._write_failure_time) is not None:
+            if not items and time.monotonic() < failure_time + _WRITE_FAILURE_SECONDS:
+                raise UnavailableError(f"a write to {self.path} has just failed")
+            # A merge may change no page, and so succeed on a disk that fails every write. This statement changes one.
+            self._connection.execute(f"PRAGMA user_version = {LEDGER_DATABASE_FORMAT.version}")
+        try:
+            if items:
+                self._merge_items(items)
+        except sqlite3.OperationalError as error:
+            if failure_time is None:
+                logger.error("cannot write to %s: %s", self.path, error)
+            self._write_failure_time = time.monotonic()
+            raise
+        if failure_time is not None and time.monotonic() >= failure_time + _WRITE_FAILURE_SECONDS:
+            self._write_failure_time = None
+
+    def _merge_items(self, items: list[LedgerItem]) -> None:
+        """The transaction also saves `peer_cursors`."""
         peer_cursors = dict(self.peer_cursors)
         self._set_checkpoint_size(items)
         with self._connection as connection:

@@ -10,6 +10,7 @@ P8: a deletion cancels that flush and clears the buffer.
 import asyncio
 import contextlib
 import logging
+import math
 import os
 import shutil
 import time
@@ -41,6 +42,8 @@ logger = logging.getLogger(__name__)
 
 # A confirmation reads a copy from the device only once in this time, so that a request that timed out can be repeated.
 _CONFIRMATION_SECONDS = 60
+# A failed write is reported for this long, unless a later one succeeds. In an idle cluster, none follows.
+_WRITE_FAILURE_SECONDS = 60
 # Batches alone never take the free space below the reserve, so a disk counts as full slightly above it.
 _SMALL_BATCH_BYTES = 1024**2
 # An import pauses up to this much earlier, for its requests in progress and for live records.
@@ -84,6 +87,7 @@ class ObjectDirectory:
         self._reserve_bytes = options.reserve_bytes
         self._is_restoring = options.is_restoring
         self._pending_write_bytes = 0
+        self._write_failure_time = -math.inf
         self._operations: dict[str, asyncio.Future[None]] = {}
         # By key, until when its last confirmation from the device counts.
         self._confirmation_deadlines: dict[str, float] = {}
@@ -139,6 +143,10 @@ class ObjectDirectory:
     def is_full(self) -> bool:
         """Return whether `check_free_space` refuses even a small batch."""
         return not self._has_room_for_batch(_SMALL_BATCH_BYTES)
+
+    def is_failing(self) -> bool:
+        """Return whether the last write is recent, and has failed for another reason than a lack of space."""
+        return time.monotonic() < self._write_failure_time + _WRITE_FAILURE_SECONDS
 
     def needs_compaction(self) -> bool:
         """Return whether more batches would leave too little room for their own compaction.
@@ -275,6 +283,14 @@ class ObjectDirectory:
             try:
                 await self._release_buffers(replaced)
                 await self.disk.write_group(get_group(reference.key), objects, io_class, patches)
+                self._write_failure_time = -math.inf
+            except OSError as error:
+                # The base of a patch may have been swept, and the writer then sends the whole object.
+                if not patches and not isinstance(create_disk_error(error), DiskFullError):
+                    if not self.is_failing():
+                        logger.error("cannot write %s: %s", reference.key, error)
+                    self._write_failure_time = time.monotonic()
+                raise
             finally:
                 self._pending_write_bytes -= total_size
             for key, size in sizes.items():

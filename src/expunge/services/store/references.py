@@ -1,11 +1,14 @@
 """The objects that the latest SweepView keeps alive, directly or through manifests."""
 
+import math
+import time
 from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 import msgspec
 
+from expunge.control.status.health import CONTACT_TIMEOUT_SECONDS
 from expunge.errors import AttemptClosedError, InvalidInputError, ObjectUnavailableError
 from expunge.formats import BATCH_GROUP, ObjectReference, parse_object_key
 from expunge.protocol import ShardReferences, SweepView
@@ -57,6 +60,9 @@ class References:
     def __init__(self) -> None:
         self.view = SweepView(0, 0, -1, [], [], [], [])
         self.view_count = 0
+        # How many views have followed a time without any, in which writers may have skipped this store.
+        self.reconnection_count = 0
+        self._view_time = -math.inf
         self.groups: dict[str, GroupReferences] = {}
         # The shards of `view` by their `id()`, and those ids by the groups that the shards reference.
         self._shards: dict[int, ShardReferences] = {}
@@ -72,6 +78,8 @@ class References:
         self._update_groups(view)
         self.view = view
         self.view_count += 1
+        self.reconnection_count += (now := time.monotonic()) > self._view_time + CONTACT_TIMEOUT_SECONDS
+        self._view_time = now
         self._open_attempt_ids = frozenset(view.open_attempt_ids)
         self._partial_copy_keys = {get_partial_copy_key(batch.key) for batch in view.batches}
         return True

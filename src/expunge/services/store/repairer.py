@@ -16,10 +16,12 @@ from collections import defaultdict
 
 from expunge.config import NodeConfig
 from expunge.control.replicas import ReplicaLayout, get_layout, get_placement_group
+from expunge.data.objects.object_kinds import get_object_kind
 from expunge.errors import ExpungeError, UnavailableError
 from expunge.formats import BATCH_GROUP, ObjectReference, is_model_key
 from expunge.services.store.catch_up import CatchUpTracker
 from expunge.services.store.concurrency import repeat_forever, run_for_each
+from expunge.services.store.copies_in_flight import CopiesInFlight
 from expunge.services.store.directory import ObjectDirectory
 from expunge.services.store.options import StoreOptions
 from expunge.services.store.peer_probes import PROBE_TIMEOUT_SECONDS, PeerProbes
@@ -68,6 +70,7 @@ class Repairer:
         # The manifests that the last pass needed and could not read. Each may list missing objects.
         self._unread_manifests: list[ObjectReference] = []
         self.catch_up = CatchUpTracker()
+        self._in_flight = CopiesInFlight()
         # See the field of PollSweep.
         self.counted_node_names: frozenset[str] = frozenset()
         # Since when each model has been missing. None before the first pass.
@@ -76,13 +79,19 @@ class Repairer:
         self._lost_view_counts: dict[str, int] = {}
 
     def get_missing_copy_count(self) -> int:
+        return len(self._list_counted_keys()) + sum(self._directory.has_copy(item) for item in self._unread_manifests)
+
+    def get_in_flight_copy_count(self) -> int:
+        """These are among the missing copies."""
+        return self._in_flight.count_copies(self._list_counted_keys(), time.monotonic())
+
+    def _list_counted_keys(self) -> list[str]:
         """A model's third copy is pulled after the write delay, so it counts only once that pull is as late again."""
         model_times, earliest_time = (
             self._missing_model_times or {},
             time.monotonic() - 2 * self._options.write_delay_seconds,
         )
-        missing_count = sum(model_times.get(key, -math.inf) <= earliest_time for key in self._missing_keys)
-        return missing_count + sum(self._directory.has_copy(item) for item in self._unread_manifests)
+        return [key for key in self._missing_keys if model_times.get(key, -math.inf) <= earliest_time]
 
     def record_lost_key(self, key: str) -> None:
         self._lost_view_counts.setdefault(key, self._references.view_count)
@@ -100,7 +109,9 @@ class Repairer:
         }
         for key in keys - lost_keys:
             del self._lost_view_counts[key]
-        return tuple(sorted(lost_keys)[:_MAX_REPORTED_KEYS])
+        # The leader retrains the former and reports the others, so neither may displace the other.
+        output_keys = {key for key in lost_keys if get_object_kind(key).is_training_output}
+        return (*sorted(output_keys)[:_MAX_REPORTED_KEYS], *sorted(lost_keys - output_keys)[:_MAX_REPORTED_KEYS])
 
     async def run(self) -> None:
         """Repair until cancelled. Call this after the first sweep."""
@@ -137,9 +148,10 @@ class Repairer:
         surplus: list[ObjectReference] = []
         manifest_deadline = time.monotonic() + _PASS_SECONDS
         groups, view_count = list(self._references.groups), self._references.view_count
+        inspected_groups: dict[str, GroupReferences] = {}
 
         async def inspect_group(group: str) -> None:
-            group_references = self._references.get_group(group)
+            group_references = inspected_groups[group] = self._references.get_group(group)
             state = (group_references, self._directory.change_counts[group], self._layout, self._live_names)
             if self._complete_states.get(group) == state:
                 return
@@ -163,6 +175,8 @@ class Repairer:
 
         await run_for_each(inspect_group, groups, _WORKER_COUNT)
         missing = self._exclude_new_models(missing)
+        placement = (self._layout, self._live_names, self._references.reconnection_count)
+        self._in_flight.record_pass(placement, inspected_groups, missing, time.monotonic())
         incomplete_groups = self.catch_up.select_incomplete_groups(groups)
         overdue = [
             item for item in missing if item.key in self._missing_keys or get_group(item.key) in incomplete_groups
@@ -285,6 +299,8 @@ class Repairer:
             self.record_lost_key(key)
         except ExpungeError as error:
             logger.debug("cannot repair %s: %s", key, error)
+            if self._references.get_reference(key) is not None:
+                self._in_flight.record_failure(key)
         else:
             self._missing_keys.discard(key)
             self._lost_view_counts.pop(key, None)
