@@ -1,8 +1,8 @@
 # One input can restart a plug-in on every predictor
 
-An input that crashes or hangs a plug-in fails its whole batch with 503, and the SDK sends it to the other predictors (P4).
+An input that crashes or hangs a plug-in failed its whole batch with 503. The SDK sends it to the other predictors, and each refuses requests until a new process runs (P4).
 
-Status: open.
+Status: fixed for the batch, and open for the requests that arrive during the start.
 
 ## Found by
 
@@ -21,13 +21,40 @@ A dead process cannot bisect a batch, so the input was repeated until it had a b
 The inputs of a fatal call are scored alone for 60 s, so the second attempt on a predictor gets 500, which ends the SDK's call. Later batches start beside a call that has stalled.
 In four runs of that scenario, the call caused 1 to 4 crashes, and no predictor answered for 2.6 s in one of them. A hang caused no such gap, but up to two restarts on each predictor.
 
+The requests of a fatal batch also wait for the new process, for up to 30 s, and are then scored one by one. Only the one that ends it again gets 500. They hold no version meanwhile, so no erasure waits.
+
+- A first version scored them beside the queue's batches. The second crash then gave 500 to a valid request, in one of four runs. They now take turns with the queue.
+- Holding the batch had been rejected, because the SDK hedges a request that waits. But it repeats one that gets 503 just as soon. Three nodes with 18 clients, six runs of each build, side by side on four busy cores:
+
+| | Crashes | Time without any answer | Replies with 503 |
+|---|---|---|---|
+| Refuse the batch | 3 to 5 | 2.4 to 4.8 s | 757 to 1,641 |
+| Hold the batch | 3 to 4 | 2.9 to 5.8 s | 703 to 1,153 |
+
 ## Why it remains
 
-The first crash in a shared batch names no input. A 500 for the whole batch would fail valid requests for good, and holding the batch until a new process runs would make the SDK hedge it.
-A call that hangs with the GIL still blocks the others until its timeout. A spare process would hide each start, but double the plug-in's memory.
+The first crash in a shared batch names no input, and naming it takes a new process. The SDK hedges after 50 ms, long before that.
+
+| Option | Why not |
+|---|---|
+| 500 for the whole batch | It fails valid requests for good. |
+| 500 for the last request that is left, without a second crash | A long request or a stalled batch that ran beside them may have caused the crash. Such a call still gets 500 itself, if it has one request. |
+| Fork each scoring process from a loaded one | OpenMP and CUDA do not survive a fork, and a plug-in's constructor may have started them. |
+| A spare process | It doubles the plug-in's memory, and hides only the first of the two crashes. |
+
+A call that hangs with the GIL still blocks the others until its timeout.
+
+## Cost
+
+A client that does not repeat requests now causes two crashes with one input in a shared batch, instead of one.
 
 ## Tests
 
 - `tests/services/test_predictor_plug_ins.py::test_crash_in_a_shared_batch_fails_only_its_own_request`
 - `tests/services/test_predictor_plug_ins.py::test_repeated_request_that_crashed_a_shared_batch_gets_500`
+- `tests/services/test_predictor_plug_ins.py::test_isolated_requests_do_not_run_beside_later_ones`
 - `tests/services/test_predictor_plug_ins.py::test_short_requests_overtake_a_call_that_hangs`
+
+Expected to fail:
+
+- `tests/services/test_predictor_plug_ins.py::test_crash_does_not_fail_the_next_request`

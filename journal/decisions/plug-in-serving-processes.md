@@ -22,7 +22,7 @@ Predictors and reducers imported every plug-in. Several bugs had that cause: [a 
   open files kept from being shared. A version counts as loaded while no child runs, so a crash delays no erasure.
 - **Sums need only the layout of the weights.** A reducer gets it from a child that ends at once.
 - **The event loop never waits for a child,** because it may hang. Timeouts count ticks of that loop, so a pause of the machine kills no child.
-- **A crash gives 500, and a kill from outside 503.** A client repeats only the second elsewhere. A crash in a shared batch [gives 503 too](../bugs/serving-fatal-input-restarts-plug-in.md).
+- **A crash gives 500, and a kill from outside 503.** A client repeats only the second elsewhere. After a crash in a shared batch, [each request is scored alone](../bugs/serving-fatal-input-restarts-plug-in.md).
 - **P8.** The child drops a voter or an ensemble within 0.25 s of the predictor's last reference.
 
 ## Cost

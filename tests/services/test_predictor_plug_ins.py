@@ -19,7 +19,7 @@ from expunge.models.base import TextsWithFeatures, count_inputs, pack_texts, sel
 from expunge.models.pins import add_pin
 from expunge.services.plug_ins import serving_process
 from expunge.services.plug_ins.serving_messages import decode_inputs, encode_inputs
-from expunge.services.predictor import ensemble_loader, remote_ensembles, server
+from expunge.services.predictor import ensemble_loader, remote_ensembles, scoring_queue, server, versions
 from tests.services.test_predictor_versions import isolate_shared_models  # noqa: F401
 from tests.support.fake_serving import FakeControlPlane, create_config, encode_request, read_response, start_predictor
 from tests.support.model_plugins import ByteModel
@@ -75,6 +75,18 @@ class PerInputModel(CommandedModel):
 
     def compute_logits(self, weights, inputs):
         time.sleep(0.001 * count_inputs(inputs))
+        return super().compute_logits(weights, inputs)
+
+
+class GatedModel(PerInputModel):
+    """Logs each voter's call with a text `gate ...`, and blocks it until the file of that name exists."""
+
+    def compute_logits(self, weights, inputs):
+        for text in [text for text in unpack_texts(inputs) if text.startswith("gate ")]:
+            with (self.directory / "calls").open("a") as file:
+                print(text, file=file)
+            while not (self.directory / text).exists():
+                time.sleep(0.01)
         return super().compute_logits(weights, inputs)
 
 
@@ -252,19 +264,64 @@ async def test_suspended_process_is_replaced_without_a_request(tmp_path, monkeyp
         assert not is_running(pid)
 
 
-async def test_repeated_request_that_crashed_a_shared_batch_gets_500(tmp_path):
+async def test_repeated_request_that_crashed_a_shared_batch_gets_500(tmp_path, caplog):
     async with start_predictor(tmp_path, create_plug_in_config(tmp_path)) as running:
         await wait_for_scores(running)
-        assert (await send_batch(running, CRASHING_BATCH))[1:] == [503, 503]
-        await wait_for_scores(running)
-        assert await send_batch(running, CRASHING_BATCH) == [200, 200, 500]
+        # The repetition is scored alone at once, and so crashes one process instead of two.
+        for crash_count in (2, 3):
+            assert await send_batch(running, CRASHING_BATCH) == [200, 200, 500]
+            await wait_for_scores(running)
+            assert caplog.text.count("cannot load the model") == crash_count
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/serving-fatal-input-restarts-plug-in.md")
 async def test_crash_in_a_shared_batch_fails_only_its_own_request(tmp_path):
     async with start_predictor(tmp_path, create_plug_in_config(tmp_path)) as running:
         await wait_for_scores(running)
         assert await send_batch(running, CRASHING_BATCH) == [200, 200, 500]
+
+
+async def test_isolated_requests_do_not_run_beside_later_ones(tmp_path, monkeypatch):
+    monkeypatch.setattr(scoring_queue, "STALLED_BATCH_SECONDS", WAIT_SECONDS)
+    async with start_predictor(tmp_path, create_plug_in_config(tmp_path)) as running:
+        await wait_for_scores(running)
+        batch = asyncio.create_task(send_batch(running, ["hello", "crash", "block"]))
+        await wait_until((tmp_path / "blocked").exists)
+        later_request = asyncio.create_task(running.predict_texts(["crash"]))
+        await asyncio.sleep(0.2)
+        (tmp_path / "unblocked").touch()
+        assert (await batch, (await later_request).status) == ([200, 500, 200], 500)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/serving-fatal-input-restarts-plug-in.md")
+async def test_crash_does_not_fail_the_next_request(tmp_path):
+    async with start_predictor(tmp_path, create_plug_in_config(tmp_path)) as running:
+        await wait_for_scores(running)
+        (tmp_path / "scale").unlink()  # No new process can start, however late the next request is.
+        await running.predict_texts(["crash"])
+        assert (await running.predict_texts()).status == 200
+
+
+async def test_long_request_outlasts_erasures_and_repeats_only_the_changed_voters(tmp_path, monkeypatch):
+    monkeypatch.setattr(versions, "PIN_REVOCATION_LEASE_FRACTION", 1)
+    monkeypatch.setattr(remote_ensembles, "MIN_SCORING_TIMEOUT_SECONDS", 600)
+    # Each chunk has one input, and each attempt ends at another one.
+    monkeypatch.setattr(scoring_queue.ScoringQueue, "_get_batch_seconds", lambda _: 1e-9)
+    monkeypatch.setattr(scoring_queue.ScoringQueue, "_get_chunk_seconds", lambda _: 1e-9)
+    monkeypatch.setattr(scoring_queue.ScoringQueue, "_get_long_seconds", lambda _: 0)
+    texts, calls_path = [f"gate {index}" for index in range(scoring_queue.MAX_RESTART_COUNT + 3)], tmp_path / "calls"
+    calls_path.touch()
+    async with start_predictor(tmp_path, create_plug_in_config(tmp_path, model_class=GatedModel)) as running:
+        plane, request = running.plane, asyncio.create_task(running.predict_texts(texts))
+        for index, text in enumerate(texts):
+            await wait_until(lambda text=text: text in calls_path.read_text() or request.done())
+            version = plane.commit_version({0: plane.create_model(8 + index)})
+            plane.activate_version(version, min_version=version)
+            await wait_until(lambda: plane.confirmed_version == plane.active_version)
+            (tmp_path / text).touch()
+        reply = (await request).parse_json()
+        # Three voters at first, and the replaced one in each later attempt.
+        assert calls_path.read_text().count(texts[0]) == 3 + len(texts)
+        assert (reply["version"], reply["scores"]) == (version, plane.compute_scores(texts))
 
 
 async def test_short_requests_overtake_a_call_that_hangs(tmp_path, monkeypatch):

@@ -45,7 +45,7 @@ class VoterEnsemble:
         self._voters = voters
         self._rule = RULES.index(config.get_aggregation())
         self._selected_count = min(config.voters_per_prediction or len(voters), len(voters))
-        shard_indexes = sorted(voters)
+        self._shard_indexes = shard_indexes = sorted(voters)
         self._ordered_voters = [voters[shard_index] for shard_index in shard_indexes]
         self._positions = np.full(1 << (config.shard_count - 1).bit_length(), -1, np.int64)
         if self._selected_count < len(voters):
@@ -82,16 +82,20 @@ class VoterEnsemble:
         with create_memory_file(weights) as memory_file:
             return self._stack.map_memory_file(memory_file)
 
-    def compute_scores(self, inputs: Inputs) -> Array:
+    def compute_scores(self, inputs: Inputs, known_logits: dict[int, Array] | None = None) -> Array:
+        """`known_logits` has voters' logits for `inputs` by shard index, and receives those that are computed.
+
+        Only an ensemble that calls the model once for each voter uses it.
+        """
         if not self.voter_count:
             raise NoCleanModelError("no shard votes")
         row_count, chunk_size = count_inputs(inputs), _MAX_PAIR_COUNT // self._selected_count
         if self._stacked_model is not None and row_count > chunk_size:
             chunks = (select_inputs(inputs, start, start + chunk_size) for start in range(0, row_count, chunk_size))
             return np.concatenate([self.compute_scores(chunk) for chunk in chunks])
-        return aggregate_logits(np.asarray(self._compute_logits(inputs)), self._rule)
+        return aggregate_logits(np.asarray(self._compute_logits(inputs, known_logits)), self._rule)
 
-    def _compute_logits(self, inputs: Inputs) -> Array:
+    def _compute_logits(self, inputs: Inputs, known_logits: dict[int, Array] | None) -> Array:
         """Return one column for each input, with the logits of its voters."""
         if self._stacked_model is not None:
             slot_indexes = self._slot_indexes[self._select_voters(inputs)]
@@ -100,7 +104,11 @@ class VoterEnsemble:
             return self._compute_selected_logits(inputs, self._select_voters(inputs))
         if self._multi_voter_model is not None:
             return self._multi_voter_model.compute_voter_logits(self._ordered_voters, inputs)
-        return np.stack([self._model.compute_logits(weights, inputs) for weights in self._ordered_voters])
+        logits = {} if known_logits is None else known_logits
+        for shard_index, weights in zip(self._shard_indexes, self._ordered_voters, strict=True):
+            if shard_index not in logits:
+                logits[shard_index] = np.array(self._model.compute_logits(weights, inputs))
+        return np.stack([logits[shard_index] for shard_index in self._shard_indexes])
 
     def _select_voters(self, inputs: Inputs) -> Array:
         """Return one row for each input, with the positions of its voters in `_ordered_voters`."""

@@ -16,7 +16,7 @@ import msgspec
 
 from expunge.config import TrainingSpecification
 from expunge.errors import InvalidInputError
-from expunge.models.base import Model
+from expunge.models.base import Array, Inputs, Model
 from expunge.models.ensemble import compile_scoring_kernels, create_fusion
 from expunge.models.fused_ensemble import ScoreFunction
 from expunge.models.linear_fusion import LinearFusion, create_mean_score_function
@@ -43,12 +43,21 @@ class ServedPlugIn:
     def __init__(self) -> None:
         self._voters: dict[int, MappedWeights] = {}
         self._score_functions: dict[int, ScoreFunction] = {}
+        # Each with its voters' ids by shard index.
+        self._voter_ensembles: dict[int, tuple[VoterEnsemble, dict[int, int]]] = {}
+        # Each has the logits of one list of inputs, by voter id.
+        self._logit_caches: dict[int, dict[int, Array]] = {}
 
     def answer_request(self, request: list[Any], file: IO[bytes] | None) -> object:
         match request:
-            case ["compute_scores", ensemble_id, encoded_inputs]:
+            case ["compute_scores", ensemble_id, encoded_inputs, None]:
                 compute_scores, inputs = self._score_functions[ensemble_id], decode_inputs(encoded_inputs)
                 return encode_array(self._monitor.run_call(lambda: compute_scores(inputs)))
+            case ["compute_scores", ensemble_id, encoded_inputs, cache_id]:
+                inputs = decode_inputs(encoded_inputs)
+                return encode_array(self._monitor.run_call(lambda: self._score_cached(ensemble_id, inputs, cache_id)))
+            case ["add_logit_cache", cache_id]:
+                self._logit_caches[cache_id] = {}
             case ["load_model", specification]:
                 return self._load_model(msgspec.json.decode(specification, type=TrainingSpecification))
             case ["start_serving"]:
@@ -57,15 +66,17 @@ class ServedPlugIn:
                 self._voters[voter_id] = self._empty_ensemble.map_voter(file)
             case ["add_voter_ensemble", ensemble_id, voter_ids]:
                 voters = {shard_index: self._voters[voter_id] for shard_index, voter_id in voter_ids.items()}
-                self._score_functions[ensemble_id] = self._empty_ensemble.replace_voters(voters).compute_scores
+                ensemble = self._empty_ensemble.replace_voters(voters)
+                self._score_functions[ensemble_id] = ensemble.compute_scores
+                self._voter_ensembles[ensemble_id] = ensemble, voter_ids
             case ["add_mean_ensemble", ensemble_id] if file:
                 weights = map_memory_file(file)
                 function = self._monitor.run_call(lambda: create_mean_score_function(self._model, weights))
                 self._score_functions[ensemble_id] = function
             case ["release_objects", object_ids]:
                 for object_id in object_ids:
-                    self._voters.pop(object_id, None)
-                    self._score_functions.pop(object_id, None)
+                    for objects in (self._voters, self._score_functions, self._voter_ensembles, self._logit_caches):
+                        objects.pop(object_id, None)
                 gc.collect()  # A plug-in's reference cycles may hold the weights too (P8).
             case ["verify_model"]:
                 self._monitor.verify_model()
@@ -74,6 +85,14 @@ class ServedPlugIn:
             case _:
                 raise InvalidInputError(f"unknown request {request[0]!r}")
         return None
+
+    def _score_cached(self, ensemble_id: int, inputs: Inputs, cache_id: int) -> Array:
+        """P2: a voter id names one model, so only the logits of this ensemble's own voters are used."""
+        (ensemble, voter_ids), cache = self._voter_ensembles[ensemble_id], self._logit_caches[cache_id]
+        logits = {shard_index: cache[voter_id] for shard_index, voter_id in voter_ids.items() if voter_id in cache}
+        scores = ensemble.compute_scores(inputs, logits)
+        self._logit_caches[cache_id] = {voter_ids[shard_index]: values for shard_index, values in logits.items()}
+        return scores
 
     def _load_model(self, specification: TrainingSpecification) -> ModelDescription:
         model = load_model(specification, "serving")

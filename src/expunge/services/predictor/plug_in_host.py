@@ -9,11 +9,12 @@ of one version have one fingerprint (P3).
 
 import asyncio
 import contextlib
+import copy
 import functools
 import time
 import weakref
 from collections.abc import Awaitable, Callable, Mapping
-from typing import IO, NamedTuple, NoReturn
+from typing import IO, NamedTuple, NoReturn, Self
 
 import msgspec
 
@@ -30,6 +31,7 @@ from expunge.services.plug_ins.described_fusion import create_described_fusion
 from expunge.services.plug_ins.serving_messages import ModelDescription, ServingState
 from expunge.services.plug_ins.serving_process import PlugInUnavailableError, ServingProcess, TimeoutBackoff
 from expunge.services.predictor.remote_ensembles import (
+    LogitCache,
     RemoteEnsemble,
     RemoteMeanEnsemble,
     RemoteVoter,
@@ -137,12 +139,18 @@ class PlugInHost:
             raise PlugInUnavailableError("the plug-in has failed its conformance checks")
         started = self._started
         if self.can_serve(ensemble.definition, ensemble.catalog):
-            scores = ensemble.unpinned.compute_scores(inputs)
+            if isinstance(ensemble.unpinned, RemoteVoterEnsemble):
+                scores = ensemble.unpinned.compute_scores(inputs, ensemble.logit_cache)
+            else:
+                scores = ensemble.unpinned.compute_scores(inputs)
             if self._started is started:
                 return scores
         raise PlugInUnavailableError(
             "the plug-in's process was replaced by one that may differ from this version's pin"
         )
+
+    def has_process(self) -> bool:
+        return self._started is not None and self._started.process.is_running()
 
     def _get_process(self) -> tuple[ServingProcess, float]:
         if (started := self._started) is None:
@@ -191,7 +199,17 @@ class PinnedEnsemble:
         self.unpinned = unpinned
         self.definition = definition
         self.catalog = catalog
-        self._host = host
+        self.host = host
+        self.logit_cache: LogitCache | None = None
+
+    def has_separate_voters(self) -> bool:
+        return isinstance(self.unpinned, RemoteVoterEnsemble)
+
+    def bind_logit_cache(self, cache: LogitCache) -> Self:
+        """Return a copy, which must score only the inputs of `cache`."""
+        bound = copy.copy(self)
+        bound.logit_cache = cache
+        return bound
 
     def compute_scores(self, inputs: Inputs) -> Array:
-        return self._host.compute_scores(self, inputs)
+        return self.host.compute_scores(self, inputs)

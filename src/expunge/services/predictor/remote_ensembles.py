@@ -42,6 +42,14 @@ class RemoteVoter(MappedWeights):
             process.add_object(self, "add_voter", self.id, file=file)
 
 
+class LogitCache:
+    """Names each voter's logits for one list of `input_count` inputs. The process keeps them while this lives."""
+
+    def __init__(self, input_count: int) -> None:
+        self.id = next(_object_ids)
+        self.input_count = input_count
+
+
 class RemoteEnsemble:
     """Its methods block, so the event loop must not call them."""
 
@@ -55,9 +63,12 @@ class RemoteEnsemble:
         """Make `process` hold this ensemble, unless it does."""
         raise NotImplementedError
 
-    def compute_scores(self, inputs: Inputs) -> Array:
+    def compute_scores(self, inputs: Inputs, cache: LogitCache | None = None) -> Array:
+        """Only a RemoteVoterEnsemble takes a `cache`."""
         process, probe_seconds = self._get_process()
         self.send_weights(process)
+        if cache and cache.id not in process.object_ids:
+            process.add_object(cache, "add_logit_cache", cache.id, file=None)
         input_seconds = probe_seconds * self._call_count
         texts = inputs.texts if isinstance(inputs, TextsWithFeatures) else inputs
         byte_count = int(texts.offsets[-1] - texts.offsets[0]) if isinstance(texts, Texts) else 0
@@ -66,8 +77,8 @@ class RemoteEnsemble:
             + SCORING_TIMEOUT_RATIO * input_seconds * count_inputs(inputs)
             + min(input_seconds * byte_count, LOAD_TIMEOUT_SECONDS)
         )
-        scores = process.call_plug_in("compute_scores", self.id, encode_inputs(inputs), timeout_seconds=timeout_seconds)
-        return decode_array(scores)
+        arguments = self.id, encode_inputs(inputs), cache and cache.id
+        return decode_array(process.call_plug_in("compute_scores", *arguments, timeout_seconds=timeout_seconds))
 
 
 class RemoteMeanEnsemble(RemoteEnsemble):

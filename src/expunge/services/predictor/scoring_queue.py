@@ -6,6 +6,7 @@ and leave most of the time to short requests while those arrive. journal/decisio
 """
 
 import asyncio
+import copy
 import functools
 import math
 import time
@@ -23,7 +24,9 @@ from expunge.models.kernels.decisions import decide_labels
 from expunge.services.clock import read_lease_clock
 from expunge.services.plug_ins.serving_process import FatalCallError
 from expunge.services.predictor.metrics import PredictorMetrics
+from expunge.services.predictor.plug_in_host import PinnedEnsemble
 from expunge.services.predictor.refusals import TYPICAL_REQUEST_SECONDS, RefusalPacer
+from expunge.services.predictor.remote_ensembles import LogitCache
 from expunge.services.predictor.request_groups import RequestGroup, ServedVersion
 from expunge.services.predictor.responses import UnpromotedEnsembleError
 from expunge.services.predictor.rounds import RoundRunner
@@ -61,7 +64,8 @@ STANDING_BATCH_COUNT = 4
 MAX_STARTED_LONG_COUNT = 2
 MAX_LONG_BODY_BYTES = 256 * 1024**2
 NO_LEASE_ERROR = UnavailableError("this predictor holds no lease")
-# A request whose pin is revoked starts again on the applied version, at most this many times.
+# A request whose pin is revoked starts again on the applied version, at most this many times. An attempt that added
+# a chunk to `LongRequest.logit_caches` does not count.
 MAX_RESTART_COUNT = 2
 RESTART_LIMIT_ERROR = UnavailableError(
     f"erasures replaced the version {MAX_RESTART_COUNT + 1} times while this request was scored; send fewer inputs"
@@ -71,6 +75,8 @@ LEASE_POLL_SECONDS = 0.005
 # batches. At most MAX_CONCURRENT_BATCH_COUNT run at once.
 STALLED_BATCH_SECONDS = 0.5
 MAX_CONCURRENT_BATCH_COUNT = 4
+# The requests of a batch that has ended a plug-in's process wait this long for new processes, in total.
+PROCESS_TIMEOUT_SECONDS = 30
 
 
 @dataclass(slots=True)
@@ -86,6 +92,10 @@ class LongRequest:
     chunk_scores: list[Array] = field(default_factory=list)
     scored_count: int = 0
     restart_count: int = 0
+    # One for each chunk that any attempt has sent to a plug-in with separate voters. A later attempt repeats these
+    # chunks, and calls only the voters that have changed.
+    logit_caches: list[LogitCache] = field(default_factory=list)
+    has_added_cache: bool = False
 
 
 class ScoringQueue:
@@ -112,7 +122,10 @@ class ScoringQueue:
         # The further thread is for long requests. The default executor is left to the loading of versions.
         self._executor = ThreadPoolExecutor(MAX_CONCURRENT_BATCH_COUNT + 1, "scoring")
         self._remote_batches: set[asyncio.Task[None]] = set()
+        # A crash fails every running call, so an isolated request must not run beside a batch of the queue.
+        self._short_batch_lock = asyncio.Lock()
         self._suspect_inputs = SuspectInputs()
+        self._isolation_tasks: set[asyncio.Task[None]] = set()
         self._uncalibrated_groups: list[RequestGroup] = []
         # Each short request with its estimated seconds.
         self._short_requests: deque[tuple[RequestGroup, float]] = deque()
@@ -132,7 +145,7 @@ class ScoringQueue:
     def is_idle(self) -> bool:
         """Return whether every request that was submitted has its answer."""
         has_long_requests = self._long_requests or self._started_requests
-        has_short_requests = self._short_busy_since is not None or self._remote_batches
+        has_short_requests = self._short_busy_since is not None or self._remote_batches or self._isolation_tasks
         return not (has_short_requests or has_long_requests or self._uncalibrated_groups)
 
     def submit_groups(self, groups: list[RequestGroup], now: float) -> None:
@@ -223,9 +236,13 @@ class ScoringQueue:
     def _get_chunk_seconds(self) -> float:
         return max(MIN_CHUNK_SECONDS, CHUNK_CALL_COUNT * self._scorer.call_seconds)
 
-    async def _run_batch(self, loaded: LoadedEnsemble, inputs: list[Any], body_bytes: float) -> Array | ExpungeError:
+    async def _run_batch(
+        self, loaded: LoadedEnsemble, inputs: list[Any], body_bytes: float, is_cached: bool = False
+    ) -> Array | ExpungeError:
+        """The duration of a batch that `is_cached` must not change the estimates."""
+        scorer = copy.copy(self._scorer) if is_cached else self._scorer
         compute_scores = functools.partial(
-            self._scorer.compute_scores, loaded.ensemble, loaded.served.config, inputs, body_bytes
+            scorer.compute_scores, loaded.ensemble, loaded.served.config, inputs, body_bytes
         )
         if is_remote(loaded.ensemble) or not self._scorer.can_run_queued_batch_inline(len(inputs), body_bytes):
             scores = await asyncio.get_running_loop().run_in_executor(self._executor, compute_scores)
@@ -259,7 +276,8 @@ class ScoringQueue:
     async def _serve_short_requests(self) -> None:
         while self._short_requests:
             if groups := [group for group in self._take_short_batch() if not _is_abandoned(group)]:
-                await (self._start_remote_batch if self._scorer.is_remote else self._answer_short_batch)(groups)
+                async with self._short_batch_lock:
+                    await (self._start_remote_batch if self._scorer.is_remote else self._answer_short_batch)(groups)
         self._short_busy_since = None
 
     async def _start_remote_batch(self, groups: list[RequestGroup]) -> None:
@@ -306,6 +324,11 @@ class ScoringQueue:
             scores = await self._run_batch(loaded, inputs, body_bytes)
             if isinstance(scores, FatalCallError):
                 self._suspect_inputs.add_inputs(inputs)
+                if _count_requests(groups) > 1:
+                    self._loader.unpin_version(pinned_version)
+                    self._isolation_tasks.add(task := self._tasks.create_task(self._isolate_requests(groups)))
+                    task.add_done_callback(self._isolation_tasks.discard)
+                    return True
             elif not isinstance(scores, ExpungeError):
                 self._suspect_inputs.discard_inputs(inputs)
             if not self._loader.is_pin_revoked(pinned_version):
@@ -316,6 +339,24 @@ class ScoringQueue:
         for group in groups:
             group.refuse_requests(RESTART_LIMIT_ERROR)
         return True
+
+    async def _isolate_requests(self, groups: list[RequestGroup]) -> None:
+        """Score each request of a fatal call alone in a new process, so that only the one that ends it gets 500."""
+        deadline = read_lease_clock() + PROCESS_TIMEOUT_SECONDS
+        parts = deque(part for group in groups for part in group.split_requests(1))
+        while parts:
+            async with self._short_batch_lock:
+                while parts and (not self._lacks_process() or read_lease_clock() > deadline):
+                    if not _is_abandoned(part := parts.popleft()):
+                        await self._start_remote_batch([part])
+            await asyncio.sleep(LEASE_POLL_SECONDS if parts else 0)
+
+    def _lacks_process(self) -> bool:
+        try:
+            loaded = self._loader.find_ensemble(self._ensemble_name)
+        except NotFoundError:
+            return False
+        return bool(loaded and isinstance(loaded.ensemble, PinnedEnsemble) and not loaded.ensemble.host.has_process())
 
     def _take_short_batch(self) -> list[RequestGroup]:
         groups: list[RequestGroup] = []
@@ -372,8 +413,11 @@ class ScoringQueue:
                 self._started_requests.rotate(-1)
                 continue
             self._started_requests.popleft()
-            if is_revoked and request.restart_count < MAX_RESTART_COUNT:
-                self._start_long_request(request.group, request.estimated_seconds, request.restart_count + 1, now)
+            restart_count = request.restart_count + (not request.has_added_cache)
+            if is_revoked and restart_count <= MAX_RESTART_COUNT:
+                self._start_long_request(
+                    request.group, request.estimated_seconds, restart_count, request.logit_caches, now
+                )
             else:
                 self._count_long_request(request.group, request.estimated_seconds, -1)
                 result = RESTART_LIMIT_ERROR if is_revoked else error or np.concatenate(request.chunk_scores)
@@ -383,12 +427,15 @@ class ScoringQueue:
 
     def _start_long_requests(self, now: float) -> None:
         while self._long_requests and len(self._started_requests) < MAX_STARTED_LONG_COUNT:
-            self._start_long_request(*self._long_requests.popleft(), restart_count=0, now=now)
+            self._start_long_request(*self._long_requests.popleft(), restart_count=0, caches=[], now=now)
 
-    def _start_long_request(self, group: RequestGroup, seconds: float, restart_count: int, now: float) -> None:
+    def _start_long_request(
+        self, group: RequestGroup, seconds: float, restart_count: int, caches: list[LogitCache], now: float
+    ) -> None:
         if loaded := self._select_version([group], now):
             pinned_version, bytes_per_input = self._loader.pin_version(), group.body_bytes / len(group.inputs)
             request = LongRequest(group, loaded, pinned_version, bytes_per_input, seconds, restart_count=restart_count)
+            request.logit_caches = caches
             self._started_requests.append(request)
         else:
             self._count_long_request(group, seconds, -1)
@@ -401,9 +448,17 @@ class ScoringQueue:
         has_short_traffic = now < self._last_short_time + SHORT_TRAFFIC_SECONDS
         seconds = self._get_chunk_seconds() if has_short_traffic else self._get_batch_seconds()
         input_count = math.ceil(seconds / self._scorer.estimate_seconds(1, request.bytes_per_input))
+        loaded, caches, chunk_index = request.loaded, request.logit_caches, len(request.chunk_scores)
+        is_cached = False
+        if isinstance(loaded.ensemble, PinnedEnsemble) and loaded.ensemble.has_separate_voters():
+            if not (is_cached := chunk_index < len(caches)):
+                caches.append(LogitCache(input_count))
+                request.has_added_cache = True
+            input_count = caches[chunk_index].input_count
+            loaded = loaded._replace(ensemble=loaded.ensemble.bind_logit_cache(caches[chunk_index]))
         inputs = request.group.inputs[start_index : start_index + input_count]
         body_bytes = len(inputs) * request.bytes_per_input
-        scores = await self._run_batch(request.loaded, inputs, body_bytes)
+        scores = await self._run_batch(loaded, inputs, body_bytes, is_cached)
         if isinstance(scores, ExpungeError):
             return scores
         request.chunk_scores.append(scores)

@@ -1,7 +1,7 @@
 """The inputs of the calls that have crashed or hung a plug-in's process.
 
-The requests of such a batch get 503, and clients repeat them. Each is then scored alone, so that the one that ends the
-process gets 500, which no client repeats. Only Python's salted hashes of the inputs are kept.
+A request with one of them is scored alone, so a repetition that ends the process gets 500 at once, and delays no batch.
+Only Python's salted hashes of the inputs are kept.
 """
 
 import asyncio
