@@ -2,12 +2,17 @@
 
 import asyncio
 from pathlib import Path
+from unittest.mock import AsyncMock
 
 import pytest
 
 from expunge.errors import IdentityConflictError, UnavailableError
+from expunge.services.controller import archive_client
+from expunge.services.controller.archive_client import ArchiveSession
+from expunge.services.controller.archive_monitor import ArchiveMonitor
 from expunge.services.controller.clone_check import BOOT_ID_FILE_NAME, CloneCheck
 from expunge.storage.archive import challenges
+from tests.identity.test_other_histories import open_session
 from tests.support.identities import Disks
 
 
@@ -24,7 +29,7 @@ async def clone(create_settings, tmp_path, monkeypatch):
 async def test_clone_stays_refused_once_its_original_has_answered(clone):
     check, search = CloneCheck(clone.client), await clone.client.find_archives()
     with pytest.raises(IdentityConflictError):
-        await check.check_original(search, clone.archive.challenges.answer_challenges)
+        await check.check_original(search, lambda: clone.archive.challenges.answer_challenges(AsyncMock()))
     with pytest.raises(IdentityConflictError):
         await check.check_original(search, lambda: asyncio.sleep(0))
     await CloneCheck(clone.client).check_original(search, lambda: asyncio.sleep(0))
@@ -49,6 +54,50 @@ async def test_stall_does_not_use_up_the_timeout_of_a_challenge(clone):
         if poll_count == 1:
             await asyncio.sleep(challenges.ANSWER_TIMEOUT_SECONDS)
         else:
-            await clone.archive.challenges.answer_challenges()
+            await clone.archive.challenges.answer_challenges(AsyncMock())
 
     assert await clone.archive.challenges.send_challenge(answer_after_stall)
+
+
+@pytest.mark.parametrize("can_commit", [False, True])
+async def test_only_a_leader_that_can_commit_answers(clone, can_commit):
+    """A deposed leader that is cut off from its peers waits in its commit, and still reaches the archive."""
+    session, has_listed, answer_task = ArchiveSession(clone.client), asyncio.Event(), None
+    session.archive = clone.archive
+
+    async def confirm_leadership():
+        has_listed.set()
+        if not can_commit:
+            await asyncio.Future()
+
+    async def start_leader():
+        nonlocal answer_task
+        if answer_task is None:
+            answer_task = asyncio.create_task(ArchiveMonitor(session)._answer_challenges(confirm_leadership))
+            await asyncio.wait_for(has_listed.wait(), 30)
+
+    try:
+        assert await clone.archive.challenges.send_challenge(start_leader) == can_commit
+    finally:
+        answer_task.cancel()
+
+
+async def test_empty_disks_are_refused_beside_a_leader_on_another_machine(clone, monkeypatch):
+    monkeypatch.setattr(archive_client, "read_boot_id", lambda: b"another machine")
+    await open_session(clone)
+    twin = Disks(clone.client.settings)
+    (path := Path(twin.client.settings.node_directory, BOOT_ID_FILE_NAME)).unlink()
+    check, search = CloneCheck(twin.client), await twin.client.find_archives()
+    with pytest.raises(IdentityConflictError):
+        await check.check_original(search, lambda: clone.archive.challenges.answer_challenges(AsyncMock()))
+    assert not path.exists()
+
+
+@pytest.mark.parametrize("has_local_leader", [False, True])
+async def test_empty_disks_send_no_challenge_that_no_leader_could_answer(clone, has_local_leader):
+    """The last leader ran on this machine, or was of release 0.8.0."""
+    if has_local_leader:
+        await open_session(clone)
+    (path := Path(clone.client.settings.node_directory, BOOT_ID_FILE_NAME)).unlink()
+    await CloneCheck(clone.client).check_original(await clone.client.find_archives(), check_election := AsyncMock())
+    assert not check_election.called and path.read_bytes() == challenges.read_boot_id()

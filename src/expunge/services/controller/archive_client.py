@@ -14,6 +14,7 @@ from expunge.control import events
 from expunge.errors import ArchiveForkedError, ClusterReplacedError, IdentityConflictError, UnavailableError
 from expunge.formats import EPOCH_SHIFT, LedgerHead
 from expunge.identity.claims import Incarnation, judge_claim
+from expunge.storage.archive.challenges import read_boot_id
 from expunge.storage.archive.claims import CHECK_INTERVAL_SECONDS, check_claims
 from expunge.storage.archive.ledger_archive import ARCHIVE_KEY, ArchiveRecord, LedgerArchive
 from expunge.storage.archive.location import create_claim
@@ -318,7 +319,7 @@ class ArchiveSession:
             raise RollbackSuspectedError(
                 f"the ledger archive is ahead or forked: {archive.version=}, {archive.head.sequence=}"
             )
-        await archive.write_disk_list(command.disk_list)
+        await asyncio.gather(archive.write_disk_list(command.disk_list), archive.write_leader_boot_id(read_boot_id()))
         # This proves that the archive is writable, and records the version before a back-fill, which may take long.
         await archive.write_change_number(command.change_number)
         await archive.write_watermark(command.version)

@@ -234,7 +234,7 @@ class ArchiveMonitor:
         """Run until cancelled. `confirm_leadership` returns only if no later leader of this cluster has committed."""
         async with asyncio.TaskGroup() as task_group:
             task_group.create_task(self._watch_position(confirm_leadership))
-            task_group.create_task(self._answer_challenges())
+            task_group.create_task(self._answer_challenges(confirm_leadership))
             task_group.create_task(self._complete_move())
             task_group.create_task(self._update_location())
             task_group.create_task(self._verify_members())
@@ -259,10 +259,10 @@ class ArchiveMonitor:
                     await confirm_leadership()
                     raise RollbackSuspectedError(description)
 
-    async def _answer_challenges(self) -> None:
+    async def _answer_challenges(self, confirm_leadership: Callable[[], Awaitable[None]]) -> None:
         while True:
             with contextlib.suppress(UnavailableError):
-                await (await self._wait_for_archive()).challenges.answer_challenges()
+                await (await self._wait_for_archive()).challenges.answer_challenges(confirm_leadership)
             await asyncio.sleep(ANSWER_INTERVAL_SECONDS)
 
     async def _complete_move(self) -> None:

@@ -62,7 +62,7 @@ class RollbackGuard:
         self._store = store
         self._ledger = ledger
         self.archive_client = ArchiveClient(settings, ledger)
-        self._clone_check = CloneCheck(self.archive_client)
+        self.clone_check = CloneCheck(self.archive_client)
         self.bucket_move = BucketMoveCheck(settings)
         # The controller clears this once it has seen a leader run.
         self.is_at_rest = True
@@ -88,7 +88,7 @@ class RollbackGuard:
         search = await self._find_archives()
         if self.is_at_rest:
             with self._apply_override(), self._report_archive_errors():
-                await self._clone_check.check_original(search, lambda: self._check_position(position))
+                await self.clone_check.check_original(search, lambda: self._check_position(position))
         has_previous_members = await self._check_previous_members(search)
         with self._report_archive_errors():
             is_search_outdated = await claim_archives(
@@ -155,6 +155,7 @@ class RollbackGuard:
             with self._apply_override(), self._report_archive_errors():
                 await self._unreserved_archive.write_reservation(self.reservation.first_version)
         self.is_at_rest = False
+        self.clone_check.record_boot_id()
 
     async def _prepare_archive(self, state: OldState, search: ArchiveSearch, position: Position) -> None:
         version = state.version_history.version

@@ -2,12 +2,17 @@
 
 A clone has the same disks as a rollback of its original, so only an answer of the original tells them apart. The
 starting controller writes the file NONCE, and a running leader answers with NONCE_answer.
+
+The leader commits between its listing and its answer. So an answer proves a second metadata store, unless the position
+in the controller's own one has changed.
 """
 
 import asyncio
 import contextlib
+import os
 import secrets
 from collections.abc import Awaitable, Callable
+from pathlib import Path
 
 from expunge.errors import UnavailableError
 from expunge.storage.archive.backends import ArchiveFiles
@@ -19,6 +24,14 @@ _POLL_SECONDS = 0.25
 # No poll counts for more of the timeout, because a stalled archive also keeps the leader from answering.
 _MAX_COUNTED_POLL_SECONDS = 0.75
 _ANSWER_SUFFIX = "_answer"
+
+
+def read_boot_id() -> bytes:
+    """Return a value that differs between any two running machines or containers. It is empty without `/proc`."""
+    try:
+        return Path("/proc/sys/kernel/random/boot_id").read_bytes() + os.readlink(b"/proc/self/ns/net")
+    except OSError:
+        return b""
 
 
 class ChallengeDirectory:
@@ -50,8 +63,10 @@ class ChallengeDirectory:
             with contextlib.suppress(UnavailableError):  # A bucket's policy may forbid deletions.
                 await self._files.delete_files([key, key + _ANSWER_SUFFIX])
 
-    async def answer_challenges(self) -> None:
+    async def answer_challenges(self, confirm_leadership: Callable[[], Awaitable[None]]) -> None:
+        """`confirm_leadership` returns only after a new commit, so a deposed leader never answers."""
         names = set(await self._files.list_names(self._directory))
-        for name in names:
-            if not name.endswith(_ANSWER_SUFFIX) and name + _ANSWER_SUFFIX not in names:
-                await self._files.write_file(f"{self._directory}/{name}{_ANSWER_SUFFIX}", b"")
+        if answers := {name + _ANSWER_SUFFIX for name in names if not name.endswith(_ANSWER_SUFFIX)} - names:
+            await confirm_leadership()
+            for name in answers:
+                await self._files.write_file(f"{self._directory}/{name}", b"")

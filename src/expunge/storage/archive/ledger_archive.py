@@ -10,6 +10,7 @@ the tombstone key. `migrations/old_archives.py` finds those of an earlier releas
     settings/id-rules                                      the IdRules of the tombstones, as JSON
     settings/layout                                        the ShardLayout of the entries, as JSON
     settings/disks                                         the disk list of `control/nodes/`, as JSON
+    settings/leader-boot-id                                see `services/controller/clone_check.py`
     settings/probe                                         never read; shows that a member can write
     settings/successor                                     after a move, the next ArchiveRecord, as JSON
     watermarks/GENERATION_SEQUENCE_VERSION                 empty; the search for the head starts here
@@ -59,6 +60,7 @@ _FIRST_GENERATION = "000000"
 _DISK_LIST_NAME = "disks"
 _ID_RULES_NAME = "id-rules"
 _LAYOUT_NAME = "layout"
+_LEADER_BOOT_ID_NAME = "leader-boot-id"
 _SUCCESSOR_NAME = "successor"
 _CONCURRENT_READ_COUNT = 16
 # A block with fewer files was back-filled, or consists of a few waves, and gains nothing from a compaction.
@@ -258,6 +260,18 @@ class LedgerArchive:
     async def write_probe(self) -> None:
         """The file has content, so that the write fails on a full disk too."""
         await self._files.write_file(self._get_setting_key("probe"), b"true")
+
+    async def read_leader_boot_id(self) -> bytes | None:
+        """Return None if only releases before 0.9.0 have led. A damaged file matches no machine."""
+        if _LEADER_BOOT_ID_NAME not in await self._files.list_names(f"{self.id}/settings"):
+            return None
+        try:
+            return await self._files.read_file(self._get_setting_key(_LEADER_BOOT_ID_NAME))
+        except DamagedFileError:
+            return b"damaged"
+
+    async def write_leader_boot_id(self, boot_id: bytes) -> None:
+        await self._files.write_file(self._get_setting_key(_LEADER_BOOT_ID_NAME), boot_id)
 
     async def read_layout(self) -> ShardLayout | None:
         return await self._read_setting(_LAYOUT_NAME, ShardLayout)
