@@ -1,5 +1,7 @@
 """What a leader's session knows of an earlier archive without a pointer, and of another writer in its own."""
 
+import shutil
+
 import pytest
 from msgspec.structs import replace
 
@@ -7,6 +9,7 @@ from expunge.control import events
 from expunge.formats import EPOCH_SHIFT, LedgerHead
 from expunge.services.controller.archive_client import ArchiveSession
 from expunge.services.controller.archive_monitor import ArchiveMonitor
+from expunge.services.controller.incarnation import claim_archives
 from tests.identity.test_starts import start_with_erasure
 from tests.support import identities
 from tests.support.identities import Disks
@@ -46,6 +49,26 @@ async def test_no_erasure_is_acknowledged_until_a_restore_from_before_the_move_f
     assert permits_acknowledgments(session)
     copy = Disks(create_settings("xyz", cluster_id="test"))
     assert await copy.restore_backup(backup, "copy") == {"before", "after"}
+
+
+async def test_start_on_empty_disks_still_awaits_the_pointer(create_settings, tmp_path):
+    original = await start_with_erasure(create_settings("abc"), "before")
+    backup, moved = original.take_snapshot(), await move_from_unmounted_archive(original, tmp_path)
+    await open_session(moved)
+    client = (empty_disks := Disks(moved.client.settings)).client
+    await claim_archives(client, await client.find_archives(), is_at_rest=True)
+    empty_disks.archive = await client.prepare_archive(LedgerHead(), 1, [])
+    assert not permits_acknowledgments(ArchiveSession(client))
+    session = await open_session(empty_disks)
+    assert not permits_acknowledgments(session)
+    await empty_disks.erase_user("after")
+    (tmp_path / "unmounted").rename(tmp_path / "archive")
+    await ArchiveMonitor(session)._record_archive(session.archive)
+    assert permits_acknowledgments(session)
+    assert await Disks(create_settings("xyz", cluster_id="test")).restore_backup(backup, "copy") == {"before", "after"}
+    shutil.rmtree(tmp_path / "archive")
+    await (later_disks := Disks(moved.client.settings)).start_cluster()
+    assert not (await later_disks.client.read_record()).awaits_pointer
 
 
 async def test_upgrade_after_a_move_without_a_pointer_stops_no_acknowledgment(create_settings, tmp_path):

@@ -1,6 +1,7 @@
 """A controller's access to the ledger archive: it opens the archive, compares it with the ledger, and copies to it."""
 
 import asyncio
+import contextlib
 import logging
 import math
 import secrets
@@ -14,6 +15,7 @@ from expunge.control import events
 from expunge.errors import ArchiveForkedError, ClusterReplacedError, IdentityConflictError, UnavailableError
 from expunge.formats import EPOCH_SHIFT, LedgerHead
 from expunge.identity.claims import Incarnation, judge_claim
+from expunge.storage.archive.backends import DamagedFileError
 from expunge.storage.archive.challenges import read_boot_id
 from expunge.storage.archive.claims import CHECK_INTERVAL_SECONDS, check_claims
 from expunge.storage.archive.ledger_archive import ARCHIVE_KEY, ArchiveRecord, LedgerArchive
@@ -159,7 +161,20 @@ class ArchiveClient:
             await archive.write_layout(get_shard_layout(config))
         if await archive.read_id_rules() != get_id_rules(config):
             await archive.write_id_rules(get_id_rules(config))
+        await self._adopt_pending_move(archive)
         return archive
+
+    async def _adopt_pending_move(self, archive: LedgerArchive) -> None:
+        """A ledger without a marker, such as that of empty disks, knows no earlier archive that awaits its pointer."""
+        record, rank = await self._read_ranked_record()
+        if record is None or record.marker or record.awaits_pointer:
+            return
+        # With the flag, the earlier archives count as deleted, so a damaged file need not stop the cluster.
+        with contextlib.suppress(*([DamagedFileError] if self.settings.skips_archive_check else [])):
+            if move := await archive.read_pending_move():
+                predecessors = (*record.predecessors, *move.predecessors)
+                await self.write_record(replace(record, predecessors=predecessors, awaits_pointer=True), rank)
+                self.has_unfinished_move = True
 
     async def prepare_archive(
         self, head: LedgerHead, version: int, merged_heads: Container[LedgerHead]
@@ -187,8 +202,6 @@ class ArchiveClient:
         # Empty disks are judged by this location, so it follows the changes of the quorum.
         await archive.claims.write_claim(create_claim(self.settings, record.incarnation))
         is_marked = previous and previous.marker and await archive.has_marker(previous.marker)
-        # An archive with the previous marker may be the previous one, renamed, so that no pointer can ever be written.
-        is_new_move = previous and previous.marker and not is_marked and not is_same_location(previous, record)
         # A new marker tells a copy of the bucket at another endpoint from the bucket that it was copied from.
         if previous and previous.location == record.location and not is_same_location(previous, record):
             is_marked = False
@@ -211,11 +224,22 @@ class ArchiveClient:
             pending = [replace(item, marker="", old_owner=None) for item in pending]
         if has_returned:
             await archive.write_successor(record)
-        awaits_pointer = bool(self.pointer_errors and previous and (is_new_move or previous.awaits_pointer))
-        record = replace(record, predecessors=tuple(pending), awaits_pointer=awaits_pointer)
+        if self.pointer_errors and previous and (previous.awaits_pointer or await self._is_new_move(previous, record)):
+            record = replace(record, awaits_pointer=True)
+        record = replace(record, predecessors=tuple(pending))
+        await archive.write_pending_move(record if record.awaits_pointer else None)
         if record != previous:
             await self.write_record(record, rank)
         return record
+
+    async def _is_new_move(self, previous: ArchiveRecord, record: ArchiveRecord) -> bool:
+        """Only a new marker that appears at the previous location proves that both locations have the same files."""
+        if not previous.marker or is_same_location(previous, record):
+            return False
+        with contextlib.suppress(UnavailableError):
+            if record.marker != previous.marker:
+                return await find_marked_archive(self.settings, relocate_record(record, previous)) is None
+        return True
 
     async def _write_pointer(self, predecessor: ArchiveRecord, record: ArchiveRecord) -> bool:
         """Return whether the archive of `predecessor` needs no more attempts. Failures go to `pointer_errors`."""

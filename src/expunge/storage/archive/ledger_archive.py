@@ -11,6 +11,7 @@ the tombstone key. `migrations/old_archives.py` finds those of an earlier releas
     settings/layout                                        the ShardLayout of the entries, as JSON
     settings/disks                                         the disk list of `control/nodes/`, as JSON
     settings/leader-boot-id                                see `services/controller/clone_check.py`
+    settings/pending-move                                  the ArchiveRecord that has `awaits_pointer`, or null
     settings/probe                                         never read; shows that a member can write
     settings/successor                                     after a move, the next ArchiveRecord, as JSON
     watermarks/GENERATION_SEQUENCE_VERSION                 empty; the search for the head starts here
@@ -61,6 +62,7 @@ _DISK_LIST_NAME = "disks"
 _ID_RULES_NAME = "id-rules"
 _LAYOUT_NAME = "layout"
 _LEADER_BOOT_ID_NAME = "leader-boot-id"
+_PENDING_MOVE_NAME = "pending-move"
 _SUCCESSOR_NAME = "successor"
 _CONCURRENT_READ_COUNT = 16
 # A block with fewer files was back-filled, or consists of a few waves, and gains nothing from a compaction.
@@ -105,7 +107,7 @@ class ArchiveRecord(Message, frozen=True):
     # None before release 0.8.0.
     cluster_id: str | None = None
     incarnation: Incarnation = Incarnation()
-    # Acknowledgments wait for a pointer in `predecessors`. False if the files were moved too, or before 0.9.0.
+    # Acknowledgments wait for a pointer in `predecessors`. False after a move before 0.9.0.
     awaits_pointer: bool = False
 
     def is_written(self) -> bool:
@@ -293,6 +295,16 @@ class LedgerArchive:
     async def write_successor(self, record: ArchiveRecord) -> None:
         await write_json(self._files, self._get_setting_key(_SUCCESSOR_NAME), msgspec.json.encode(record))
 
+    async def read_pending_move(self) -> ArchiveRecord | None:
+        """Return the ledger's record of this archive while that has `awaits_pointer`."""
+        return await self._read_setting(_PENDING_MOVE_NAME, ArchiveRecord | None)  # type: ignore[arg-type]
+
+    async def write_pending_move(self, record: ArchiveRecord | None) -> None:
+        with contextlib.suppress(DamagedFileError):
+            if await self.read_pending_move() == record:
+                return
+        await write_json(self._files, self._get_setting_key(_PENDING_MOVE_NAME), msgspec.json.encode(record))
+
     # Reading
 
     async def read_disk_list(self) -> list[MemberRecord]:
@@ -367,6 +379,7 @@ class LedgerArchive:
             _ID_RULES_NAME: msgspec.json.encode(id_rules),
             _LAYOUT_NAME: msgspec.json.encode(layout),
             _DISK_LIST_NAME: None,
+            _PENDING_MOVE_NAME: None,
             _SUCCESSOR_NAME: None,
         }
         async with self._disk_list_lock:
