@@ -62,6 +62,11 @@ class OldArchive(LedgerArchive):
             location = Location(owner.locations, max(owner.generation, FIRST_QUORUM_GENERATION))
         return Claim(self._cluster_id, Incarnation(), location)
 
+    async def has_fenced_leader(self) -> bool:
+        """A replaced cluster without a claim is of a release before 0.8.0, and may have acknowledged late entries."""
+        numbers = {item.number for item in await self.claims.list_incarnations()}
+        return 1 in numbers and len(numbers) > 1
+
     async def read_layout(self) -> ShardLayout:
         return await super().read_layout() or self.link.layout
 

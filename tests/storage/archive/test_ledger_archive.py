@@ -175,7 +175,6 @@ async def test_late_entry_of_a_replaced_leader_does_not_displace_the_head(files,
     assert late_items[0] in await read_chain(files)  # A restore still merges it.
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/identity-late-entries-fork-the-archive.md")
 async def test_late_entries_of_a_replaced_leader_do_not_displace_a_lower_head(files):
     replaced_archive = await write_archive(files, create_chain(1))
     archive = await reopen_archive(files)
@@ -183,6 +182,21 @@ async def test_late_entries_of_a_replaced_leader_do_not_displace_a_lower_head(fi
     items, late_items = create_chain(1, "first", archive.head), create_chain(3, "late", archive.head)
     await archive.append_entries(items, 1 << EPOCH_SHIFT)
     await replaced_archive.append_entries(late_items, 3)
+    assert (await reopen_archive(files)).head == archive.head
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+async def test_entries_that_may_be_acknowledged_stay_in_the_head(files, is_replaced):
+    """Without a replacement, their writer is a clone. With one, the later epoch has only repaired an earlier entry."""
+    first_items = create_chain(1)
+    archive = await write_archive(files, first_items)
+    later_archive = await reopen_archive(files)
+    if is_replaced:
+        await archive.claims.write_claim(Claim("primary", Incarnation(2, "token"), Location(("127.0.0.1:8700",))))
+    await later_archive.write_entries(
+        first_items if is_replaced else create_chain(1, "other", archive.head), 1 << EPOCH_SHIFT
+    )
+    await archive.append_entries(create_chain(3, "acknowledged", archive.head), 3)
     assert (await reopen_archive(files)).head == archive.head
 
 

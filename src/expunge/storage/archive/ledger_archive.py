@@ -41,7 +41,7 @@ from expunge.config import IdType, S3Config
 from expunge.control.nodes.membership import MemberRecord
 from expunge.errors import InvariantError, UnavailableError
 from expunge.format_versions import LEDGER_ARCHIVE_FORMAT
-from expunge.formats import ErasureDetails, LedgerHead, Message
+from expunge.formats import EPOCH_SHIFT, ErasureDetails, LedgerHead, Message
 from expunge.identity.claims import Claim, Incarnation
 from expunge.storage.archive.backends import ArchiveFiles, DamagedFileError
 from expunge.storage.archive.challenges import ChallengeDirectory
@@ -164,6 +164,20 @@ def get_block_index(sequence: int) -> int:
     return max(sequence - 1, 0) // SEQUENCES_PER_BLOCK
 
 
+def _is_late_file(file: _EntryFile, files: Iterable[_EntryFile]) -> bool:
+    """Return whether a later epoch has ended one of `files` within `file`, and so had not read it."""
+    return any(
+        other.version >> EPOCH_SHIFT > file.version >> EPOCH_SHIFT
+        and file.first_sequence <= other.head.sequence < file.head.sequence
+        for other in files
+    )
+
+
+def _find_last_file(files: Iterable[_EntryFile]) -> _EntryFile | None:
+    """A replaced leader's late entry may have the same sequence as its replacement's, and has a lower version."""
+    return max(files, key=lambda file: (file.head.sequence, file.version), default=None)
+
+
 class LedgerArchive:
     """One cluster's archive. Every method raises UnavailableError if it is unreachable."""
 
@@ -216,8 +230,10 @@ class LedgerArchive:
         while not entry_files and first_block_index > 0:
             first_block_index -= 1
             entry_files = await self._list_entry_files(first_block_index)
-        # A replaced leader's late entry may have the same sequence as its replacement's, and has a lower version.
-        last_file = max(entry_files, key=lambda file: (file.head.sequence, file.version), default=None)
+        last_file = _find_last_file(entry_files)
+        # A fenced leader has acknowledged none of its late entries, so they need not be merged.
+        if last_file and _is_late_file(last_file, entry_files) and await self.has_fenced_leader():
+            last_file = _find_last_file(file for file in entry_files if file != last_file)
         self.head = last_file.head if last_file else LedgerHead()
         versions = [watermark.version for watermark in watermarks] + [file.version for file in entry_files]
         self.version = max(versions, default=0)
@@ -244,6 +260,10 @@ class LedgerArchive:
     async def read_initial_claim(self) -> Claim | None:
         """Return what precedes the first file of `claims`. See `OldArchive`."""
         return None
+
+    async def has_fenced_leader(self) -> bool:
+        """Return whether a cluster was replaced, and its release checks the claims before an acknowledgment."""
+        return any(item.number > 1 for item in await self.claims.list_incarnations())
 
     async def write_link(self) -> int:
         """Let the cluster id lead to this directory, and return the number of files written. See `OldArchive`."""
