@@ -73,11 +73,20 @@ def test_page_of_format_version_6_shows_its_reference_as_text():
         verify_receipt(page.replace("portal", "other").encode(), PUBLIC_KEY)
 
 
-def create_receipt_with_lost_counts():
+def create_receipt_with_lost_counts(cluster_version=1):
     receipt = create_receipt().receipt
     shards = [ShardReceipt(3, None, None, "default")]
     erasures = [replace(receipt.erasures[0], matched_records=None, unmatched_count=None, shards=shards)]
-    return SIGNER.sign_receipt(replace(receipt, format_version=select_format_version(erasures), erasures=erasures))
+    format_version = select_format_version(erasures, cluster_version=cluster_version)
+    return SIGNER.sign_receipt(replace(receipt, format_version=format_version, erasures=erasures))
+
+
+def test_receipt_of_a_reset_shard_does_not_claim_a_retraining():
+    receipt = create_receipt_with_lost_counts(cluster_version=2).receipt
+    text = render_text(receipt)
+    assert "the models were retrained" not in text and "shards were trained again" not in text
+    assert "retrained or discarded, and the data was purged" in text
+    assert verify_receipt((Path(__file__).parent / "receipt_format_7.html").read_bytes(), PUBLIC_KEY) == receipt
 
 
 def test_receipt_does_not_promise_counts_that_are_lost():

@@ -50,6 +50,7 @@ def test_clone_starts_only_once_its_original_has_stopped(original_and_clone):
     path.write_bytes(b"another machine")
     clone.start()
     wait_until(lambda: "identity_conflict" in list_problem_codes(clone))
+    wait_until(lambda: "the cluster serves nothing (identity_conflict)" in clone.log_path.read_text())
     description = clone.read_description()
     client = Client(description.gateway_urls, description.token, timeout_seconds=5)
     with client, pytest.raises(UnavailableError):

@@ -1,10 +1,12 @@
 """Runs a deployment in the foreground, for `up` and `node`."""
 
+import asyncio
 import logging
 
 from expunge.cli.output import print_result
 from expunge.client.description import DESCRIPTION_FILE_NAME, ClusterDescription
 from expunge.cluster.deployment import Deployment
+from expunge.cluster.identity import report_start_refusals
 from expunge.cluster.kernel_cache import select_kernel_cache
 from expunge.cluster.supervisor import run_deployment
 from expunge.cluster.upgrade import check_disk_catalogs
@@ -18,8 +20,10 @@ def configure_logging() -> None:
 
 
 def run_in_foreground(deployment: Deployment, as_json: bool) -> None:
-    """Print the URLs, but no token, once the processes are listening. Restarts are reported on standard error."""
+    """Print the URLs, but no token, once the processes are listening. Restarts and refusals go to standard error."""
     description_path = deployment.data_directory / DESCRIPTION_FILE_NAME
+    # The supervisor's event loop cancels them when it ends.
+    tasks: list[asyncio.Task[None]] = []
 
     def print_urls(description: ClusterDescription) -> None:
         archive_location = describe_location(create_archive_record(deployment.list_processes()[0]))
@@ -46,6 +50,8 @@ def run_in_foreground(deployment: Deployment, as_json: bool) -> None:
             " users would return.",
         ]
         print_result(result, "\n".join(lines), as_json)
+        if deployment.node_name is None:
+            tasks.append(asyncio.create_task(report_start_refusals(deployment.list_processes()[0])))
 
     configure_logging()
     check_disk_catalogs(deployment)

@@ -2,6 +2,7 @@
 
 import asyncio
 import dataclasses
+import logging
 from collections.abc import Collection
 from secrets import token_hex
 
@@ -10,8 +11,9 @@ from msgspec.structs import asdict, replace
 from expunge.cluster.deployment import Deployment, read_stored_cluster
 from expunge.cluster.ports import is_listening
 from expunge.config import DEFAULT_CLUSTER_ID, Config, ProcessSettings
-from expunge.errors import IdentityConflictError, InvalidInputError, UnavailableError
+from expunge.errors import ExpungeError, IdentityConflictError, InvalidInputError, RolledBackError, UnavailableError
 from expunge.identity.claims import Incarnation, Location, RestoreMode, judge_claim
+from expunge.protocol import ProbeLeader
 from expunge.storage.archive.claims import create_replaced_error
 from expunge.storage.archive.ledger_archive import IdRules, ShardLayout
 from expunge.storage.archive.location import create_claim, create_directory_location, describe_other_location
@@ -23,9 +25,14 @@ from expunge.storage.archive.search import (
     find_archive,
     find_archives,
 )
+from expunge.storage.quorum_view import open_quorum_view
+from expunge.transport.secrets_file import create_internal_pool
+
+logger = logging.getLogger(__name__)
 
 # An existing directory starts without its archive, and its health then names the fault.
 ARCHIVE_TIMEOUT_SECONDS = 2
+REFUSAL_POLL_SECONDS = 1
 
 
 def check_directory_identity(deployment: Deployment) -> None:
@@ -85,6 +92,25 @@ async def check_archive_claim(settings: ProcessSettings, is_new_directory: bool)
         if claim.incarnation.number > 1 and not is_new_directory:
             raise InvalidInputError(str(create_replaced_error(claim)))
         raise InvalidInputError(describe_other_location(settings.cluster_id, claim.location))
+
+
+async def report_start_refusals(settings: ProcessSettings) -> None:
+    """Log each kind of refusal by a controller once, and return when one leads.
+
+    The processes keep running, because a service manager would restart a clone until its original had no leader.
+    """
+    reported_codes = set()
+    async with create_internal_pool(settings) as pool:
+        while True:
+            await asyncio.sleep(REFUSAL_POLL_SECONDS)
+            for node in open_quorum_view(settings).get_quorum().members:
+                try:
+                    await pool.call(node.host, node.get_port("controller"), ProbeLeader(), REFUSAL_POLL_SECONDS)
+                    return
+                except ExpungeError as error:
+                    if isinstance(error, RolledBackError) and error.code not in reported_codes:
+                        reported_codes.add(error.code)
+                        logger.error("the cluster serves nothing (%s): %s", error.code, error)
 
 
 async def inherit_id_rules(settings: ProcessSettings, omitted_keys: Collection[str]) -> Config:

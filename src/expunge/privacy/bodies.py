@@ -12,7 +12,8 @@ from expunge.formats import ErasureState
 # Version 2 has another page for an erasure that matched no record. Version 3 adds the ensemble of each shard.
 # Version 4 says that the counts of a retrained erasure are "unknown", where the others say "not yet known".
 # Version 5 adds the pretrained bases. Version 6 adds the caller and the reference of each erasure.
-RECEIPT_FORMAT_VERSIONS = (1, 2, 3, 4, 5, 6)
+# Version 7 does not say that the models of an erasure with lost counts were retrained, since a shard may have none.
+RECEIPT_FORMAT_VERSIONS = (1, 2, 3, 4, 5, 6, 7)
 # In one request for the receipts of a list of users. The reply has about 1.4 kB for each.
 MAX_RECEIPT_USERS = 20_000
 MAX_ARCHIVE_CHECK_IDS = 1000

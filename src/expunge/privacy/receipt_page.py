@@ -15,6 +15,7 @@ from expunge.privacy.signing import InvalidReceiptError, encode_canonical_json, 
 
 # With this many shards, the receipt of one erasure still prints on one sheet.
 MAX_LISTED_SHARDS = 16
+_FORMAT_7_CLUSTER_VERSION = 2
 _DATA_START = '<script type="application/json" id="signed-receipt">'
 _STYLE = """
 body { font: 15px/1.45 system-ui, sans-serif; color: #1a1a1a; background: #fff; max-width: 50rem; margin: 2rem auto;
@@ -36,6 +37,11 @@ _STATE_SUMMARIES = {
     "retrained": "In effect: the models were retrained without the data. The purge is not finished.",
     "purged": "Complete: the models were retrained without the data, and the data was purged.",
 }
+# A shard whose training fails is reset: it loses its model and the records, and reports no counts.
+_LOST_COUNTS_SUMMARIES = _STATE_SUMMARIES | {
+    "retrained": "In effect: the models that used the data were retrained or discarded. The purge is not finished.",
+    "purged": "Complete: the models that used the data were retrained or discarded, and the data was purged.",
+}
 _NO_MATCH_SUMMARY = (
     "No records matched: when this erasure was applied, no record remained under the exact id(s) that it names."
     " Records under another spelling are not affected."
@@ -55,13 +61,18 @@ class Section(NamedTuple):
     rows: list[tuple[str, str]]
 
 
-def select_format_version(erasures: Sequence[ErasureReceipt], bases: Sequence[BaseReceipt] = ()) -> int:
+def select_format_version(
+    erasures: Sequence[ErasureReceipt], bases: Sequence[BaseReceipt] = (), cluster_version: int = 1
+) -> int:
     """Return the lowest version that describes `erasures` correctly, so that older releases can verify the receipt."""
+    has_lost_counts = any(erasure.has_lost_counts() for erasure in erasures)
+    if has_lost_counts and cluster_version >= _FORMAT_7_CLUSTER_VERSION:
+        return 7
     if any(erasure.requested_by or erasure.reference for erasure in erasures):
         return 6
     if bases:
         return 5
-    if any(erasure.has_lost_counts() for erasure in erasures):
+    if has_lost_counts:
         return 4
     if any(shard.ensemble for erasure in erasures for shard in erasure.shards):
         return 3
@@ -117,7 +128,8 @@ def _create_erasure_section(erasure: ErasureReceipt, format_version: int) -> Sec
         rows.append(
             (f"Model of shard {shard.index}", f"{digest} (ensemble {shard.ensemble})" if shard.ensemble else digest)
         )
-    summary = _STATE_SUMMARIES[erasure.state]
+    may_lack_model = erasure.has_lost_counts() and format_version >= 7
+    summary = (_LOST_COUNTS_SUMMARIES if may_lack_model else _STATE_SUMMARIES)[erasure.state]
     if erasure.matched_records == 0 and format_version >= 2:
         summary = _NO_MATCH_SUMMARY
     elif erasure.matched_records == 0:
@@ -145,9 +157,15 @@ def list_sections(receipt: Receipt) -> list[Section]:
 
 
 def _list_definitions(receipt: Receipt) -> list[str]:
+    retrained = "The affected shards were trained again without the records. A digest names the first such model."
+    if receipt.format_version >= 7:
+        retrained = (
+            "Each affected shard was trained again without the records, or its model was discarded. A digest names the"
+            " first model without them."
+        )
     return [
         "Acknowledged: No later prediction comes from a model that was trained on the records.",
-        "Retrained: The affected shards were trained again without the records. A digest names the first such model.",
+        f"Retrained: {retrained}",
         f"Purged: {receipt.purge_meaning}",
         "First clean version: Every prediction names a version. None from this one on was trained on the records.",
     ]

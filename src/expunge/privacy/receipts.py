@@ -31,7 +31,8 @@ NOT_COVERED = (
 )
 LOST_COUNTS_NOTE = (
     "The counts and digests that a retrained erasure lacks. They were lost in a recovery of the cluster, or with an"
-    " ensemble that failed or was deleted."
+    " ensemble that failed or was deleted, or with a shard whose training failed. Such a shard's model was discarded,"
+    " and may not have been trained again yet."
 )
 # Reason -> whether the version could include the user, and the explanation.
 _VERSION_FINDINGS: dict[VersionReason, tuple[bool, str]] = {

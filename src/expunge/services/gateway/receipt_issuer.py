@@ -134,7 +134,7 @@ class ReceiptIssuer:
         )
         signer = self._get_signer()
         receipt = Receipt(
-            format_version=select_format_version(erasures, bases),
+            format_version=select_format_version(erasures, bases, self._context.catalog.cluster_version),
             key_fingerprint=signer.key.key_fingerprint,
             issued_at=datetime.now(UTC),
             user_id=user_id,
