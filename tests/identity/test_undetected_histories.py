@@ -63,7 +63,6 @@ def test_deepest_resolved_mount_point_decides(
     assert used_directories.find_missing_mount(settings) == (expected_path and root / expected_path)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/leader-misses-second-archive-writer.md")
 async def test_leader_stops_writing_an_archive_that_has_another_writer(create_settings):
     await (disks := Disks(create_settings("abc"))).start_cluster()
     session = await open_session(disks)

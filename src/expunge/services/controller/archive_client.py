@@ -5,7 +5,7 @@ import contextlib
 import logging
 import math
 import secrets
-from collections.abc import Container
+from collections.abc import Awaitable, Callable, Container
 
 from msgspec import msgpack
 from msgspec.structs import replace
@@ -269,6 +269,8 @@ class ArchiveSession:
         self._check_time = -math.inf
         # The highest that a command has had. Those of the term's first append cover all writes of earlier leaders.
         self._max_sequence = self._max_version = 0
+        # Set by the term's ArchiveMonitor. Without it, a deposed leader would take its successor for a second writer.
+        self.confirm_leadership: Callable[[], Awaitable[None]] | None = None
 
     def is_pointer_awaited(self) -> bool:
         """Return whether a restore from before a move of the archive could miss what this archive has."""
@@ -293,7 +295,7 @@ class ArchiveSession:
             self._max_version = max(self._max_version, command.version)
         try:
             if self.archive and asyncio.get_running_loop().time() > self._check_time + 2 * CHECK_INTERVAL_SECONDS:
-                await self._check_claims(self.archive)  # After a pause, a write would fork the replacement's chain.
+                await self._check_writers(self.archive)  # After a pause, a write would fork the replacement's chain.
             if isinstance(command, events.AppendToArchive):
                 if archive := self.archive:
                     await archive.write_disk_list(command.disk_list)
@@ -316,8 +318,8 @@ class ArchiveSession:
                 await archive.delete_old_change_numbers()
             else:
                 await archive.put_erasures(command.erasures)
-            # An acknowledgment follows only a write that any replacement reads.
-            await self._check_claims(archive)
+            # An acknowledgment follows only a write that any replacement, or any later writer, reads.
+            await self._check_writers(archive)
         except ClusterReplacedError:
             raise
         except UnavailableError as error:
@@ -327,9 +329,16 @@ class ArchiveSession:
             return events.ArchiveCommandFailed(command, f"{self.record.location}: {error}")
         return events.ArchiveUpdated(command, archive.head.sequence, archive.version)
 
-    async def _check_claims(self, archive: LedgerArchive) -> None:
-        start_time = asyncio.get_running_loop().time()
-        await check_claims([archive.claims], self.client.incarnation)
+    async def _check_writers(self, archive: LedgerArchive) -> None:
+        start_time, claims = asyncio.get_running_loop().time(), [archive.claims]
+        _, version = await asyncio.gather(
+            check_claims(claims, self.client.incarnation), archive.read_watermark_version()
+        )
+        if version > self._max_version:
+            await check_claims(claims, self.client.incarnation)  # A replacement writes its claim before a watermark.
+            if self.confirm_leadership:
+                await self.confirm_leadership()
+            raise RollbackSuspectedError(f"another leader writes the ledger archive: {version=}")
         self._check_time = start_time
 
     async def _open_archive(self, command: events.AppendToArchive) -> LedgerArchive:

@@ -232,6 +232,7 @@ class ArchiveMonitor:
 
     async def run_checks(self, confirm_leadership: Callable[[], Awaitable[None]]) -> None:
         """Run until cancelled. `confirm_leadership` returns only if no later leader of this cluster has committed."""
+        self._session.confirm_leadership = confirm_leadership
         async with asyncio.TaskGroup() as task_group:
             task_group.create_task(self._watch_position(confirm_leadership))
             task_group.create_task(self._answer_challenges(confirm_leadership))

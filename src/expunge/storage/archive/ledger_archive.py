@@ -164,6 +164,15 @@ def get_block_index(sequence: int) -> int:
     return max(sequence - 1, 0) // SEQUENCES_PER_BLOCK
 
 
+def _parse_watermarks(names: Iterable[str]) -> list[_Watermark]:
+    watermarks = []
+    for name in names:
+        with contextlib.suppress(ValueError):  # Another program's file.
+            generation, sequence, version = name.split("_")
+            watermarks.append(_Watermark(generation, int(sequence), int(version)))
+    return watermarks
+
+
 def _is_late_file(file: _EntryFile, files: Iterable[_EntryFile]) -> bool:
     """Return whether a later epoch has ended one of `files` within `file`, and so had not read it."""
     return any(
@@ -214,11 +223,7 @@ class LedgerArchive:
     async def load_position(self) -> None:
         """Set `head`, `version` and `change_number`, from file names alone."""
         self._watermark_names = await self._files.list_names(f"{self.id}/watermarks")
-        watermarks = []
-        for name in self._watermark_names:
-            with contextlib.suppress(ValueError):  # Another program's file.
-                generation, sequence, version = name.split("_")
-                watermarks.append(_Watermark(generation, int(sequence), int(version)))
+        watermarks = _parse_watermarks(self._watermark_names)
         latest = max(watermarks, default=_Watermark(_FIRST_GENERATION, 0, 0))
         self._generation, self._watermark_sequence = latest.generation, latest.sequence
         first_block_index = get_block_index(latest.sequence)
@@ -245,6 +250,11 @@ class LedgerArchive:
         stored = LedgerArchive(self._files, self.id)
         await stored.load_position()
         return stored.head, stored.version
+
+    async def read_watermark_version(self) -> int:
+        """Return the highest stored one, with one listing. Each leader writes a watermark before its first entry."""
+        watermarks = _parse_watermarks(await self._files.list_names(f"{self.id}/watermarks"))
+        return max((watermark.version for watermark in watermarks), default=0)
 
     # Identity
 
