@@ -2,6 +2,7 @@
 
 import shutil
 from contextlib import suppress
+from pathlib import Path
 
 import pytest
 
@@ -37,6 +38,18 @@ async def test_new_machine_founds_no_cluster_below_a_missing_mount_of_its_fstab(
     assert not list(tmp_path.glob("archive/*"))
     mounts_path.write_text(row)
     assert await Disks(settings).start_cluster() == set()
+
+
+@pytest.mark.parametrize("is_enabled", [False, True])
+def test_enabled_mount_unit_shows_a_missing_mount(tmp_path, monkeypatch, is_enabled):
+    (tmp_path / "empty").touch()
+    (tmp_path / "remote-fs.target.wants").mkdir()
+    (tmp_path / ("remote-fs.target.wants" if is_enabled else "") / r"mnt-ledger\x2darchive.mount").touch()
+    monkeypatch.setattr(used_directories, "SYSTEMD_DIRECTORY", tmp_path)
+    for name in ("FSTAB_PATH", "MOUNTS_PATH"):
+        monkeypatch.setattr(used_directories, name, tmp_path / "empty")
+    settings = identities.create_settings("/mnt/ledger-archive/expunge", "abc")
+    assert used_directories.find_missing_mount(settings) == (Path("/mnt/ledger-archive") if is_enabled else None)
 
 
 @pytest.mark.parametrize(

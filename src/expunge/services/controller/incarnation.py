@@ -93,7 +93,7 @@ async def _check_directory_unused(client: ArchiveClient) -> None:
     """The record follows the creation of the archive, which another controller of this machine may just have made."""
     settings = client.settings
     if not settings.skips_archive_check and (mount_point := await asyncio.to_thread(find_missing_mount, settings)):
-        raise UnavailableError(f"{mount_point} is in /etc/fstab, and is not mounted")
+        raise UnavailableError(f"{mount_point} is in /etc/fstab or has a systemd unit, and is not mounted")
     must_exist = has_used_archive_directory(settings) and not settings.skips_archive_check
     if must_exist and await find_archive(settings, client.configured_record) is None:
         raise UnavailableError(f"{client.configured_record.location}: {ABSENT_ARCHIVE_MESSAGE}")

@@ -1,7 +1,7 @@
 """This machine's record of the archive directories that a cluster has used. It lies outside the data directory.
 
 An empty mount point looks like the archive of a new cluster, so after the loss of the disks only this tells them apart.
-A new machine has no record, but its `/etc/fstab` may show the missing mount.
+A new machine has no record, but its `/etc/fstab` or its systemd units may show the missing mount.
 """
 
 import contextlib
@@ -16,6 +16,7 @@ from expunge.data.tombstones.keys import compute_key_fingerprint
 from expunge.storage.objects.interface import compute_digest
 
 FSTAB_PATH = Path("/etc/fstab")
+SYSTEMD_DIRECTORY = Path("/etc/systemd/system")
 MOUNTS_PATH = Path("/proc/self/mounts")
 
 
@@ -38,13 +39,13 @@ def has_used_archive_directory(settings: ProcessSettings) -> bool:
 
 
 def find_missing_mount(settings: ProcessSettings) -> Path | None:
-    """Return the deepest mount point at or above the archive's directory, if it is in `/etc/fstab` and not mounted."""
+    """Return the deepest mount point at or above the archive's directory, if it is configured and not mounted."""
     if not isinstance(location := settings.config.cluster.ledger_archive, str):
         return None
     try:
         mounted_paths = _read_mount_points(MOUNTS_PATH)
         # The kernel lists resolved paths. Those need no access, which would block on a stalled mount.
-        other_paths = _read_mount_points(FSTAB_PATH) - mounted_paths
+        other_paths = (_read_mount_points(FSTAB_PATH) | _read_enabled_mount_units()) - mounted_paths
         mount_points = mounted_paths | {Path(os.path.realpath(path)) for path in other_paths if path.is_absolute()}
     except OSError:
         return None
@@ -58,6 +59,13 @@ def _read_mount_points(table_path: Path) -> set[Path]:
     rows = (line.split() for line in table_path.read_text(errors="surrogateescape").splitlines())
     fields = (row[1] for row in rows if len(row) > 1 and not row[0].startswith("#"))
     return {Path(re.sub(r"\\([0-7]{3})", lambda match: chr(int(match[1], 8)), field)) for field in fields}
+
+
+def _read_enabled_mount_units() -> set[Path]:
+    """`systemctl enable` links a unit into TARGET.wants or TARGET.requires. Its name is its escaped mount point."""
+    names = (os.fsencode(path.stem).replace(b"-", b"/") for path in SYSTEMD_DIRECTORY.glob("*/*.mount"))
+    paths = (re.sub(rb"\\x([0-9a-f]{2})", lambda match: bytes([int(match[1], 16)]), name) for name in names)
+    return {Path("/", os.fsdecode(path)) for path in paths}
 
 
 def _find_record_path(settings: ProcessSettings) -> Path | None:
