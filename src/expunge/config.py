@@ -294,6 +294,8 @@ class Quorum(Struct, frozen=True):
     vacancy: NodeConfig | None = None
     # A second removed member, whose address the successor of `vacancy` has. It becomes the next `vacancy`.
     next_vacancy: NodeConfig | None = None
+    # The node that is chosen for `vacancy`. The removal takes effect only once the archive's claim names it.
+    successor: NodeConfig | None = None
 
     def create_next_generation(self, members: tuple[NodeConfig, ...], change: QuorumChange | None) -> "Quorum":
         return Quorum(self.generation + 1, members, change, self.history_number, self.incarnation)

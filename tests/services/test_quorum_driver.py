@@ -104,7 +104,7 @@ def prepare_replacement(tmp_path, monkeypatch, archive):
         is_removed=lambda name: name == "a",
     )
     machine = Mock(membership=membership, seat_disks=Mock(get_required_generation=lambda: 0))
-    machine.versions.header.version = 0
+    machine.versions.header.version, machine.shards.catalog.cluster_version = 0, 2
     return QuorumDriver(settings, FaultyStore()), machine
 
 
@@ -123,22 +123,31 @@ async def test_silent_member_is_removed_only_while_the_archive_can_record_its_su
     assert driver.get_progress().quorum.change == QuorumChange("remove", NODES[0])
 
 
-OUTAGE_FAILURE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/archive-outage-interrupts-replacement.md"
-)
-
-
-@pytest.mark.parametrize("has_outage", [False, pytest.param(True, marks=OUTAGE_FAILURE)])
-async def test_started_replacement_ends_with_three_members(tmp_path, monkeypatch, has_outage):
+@pytest.mark.parametrize("outage_step", [0, 1, 2, 3, 4, 10])
+async def test_started_replacement_ends_with_three_members(tmp_path, monkeypatch, outage_step):
+    """The archive fails before the step with the index `outage_step`. Its last claim must name every member."""
     archive = AsyncMock()
     archive.find_archive.return_value = archive
     driver, machine = prepare_replacement(tmp_path, monkeypatch, archive)
-    archive.read_claim.side_effect = lambda: Mock(location=create_quorum_location(driver.get_progress().quorum, ()))
+    location = create_quorum_location(driver.get_progress().quorum, ())
+    archive.read_claim.side_effect = lambda: Mock(location=location)
     for name in ("find_ledger_blocker", "find_service_blocker"):
         monkeypatch.setattr(quorum_driver, name, lambda *_: None)
     await driver.handle_removal(RemoveNode("a"), machine, AsyncMock())
-    if has_outage:
-        archive.find_archive.side_effect = UnavailableError("no answer")
-    for _ in range(10):
+    for step in range(20):
+        if step == 10:
+            assert driver.get_progress().quorum.members == (NODES[1:4] if outage_step else NODES[:3])
+        current_location = create_quorum_location(driver.get_progress().quorum, ())
+        assert set(current_location.members) <= {*location.members, *location.joining_members}
+        is_down = outage_step <= step < 10
+        archive.find_archive.side_effect = UnavailableError("no answer") if is_down else None
+        location = location if is_down else current_location
         await driver._run_step(machine, *await driver._read_quorum())
     assert driver.get_progress().quorum.members == NODES[1:4]
+
+
+async def test_no_successor_is_recorded_before_the_upgrade_is_finalized(tmp_path, monkeypatch):
+    driver, machine = prepare_replacement(tmp_path, monkeypatch, AsyncMock())
+    machine.shards.catalog.cluster_version = 1
+    await driver.handle_removal(RemoveNode("a"), machine, AsyncMock())
+    assert (driver.get_progress().quorum.vacancy, driver.get_progress().quorum.successor) == (NODES[0], None)

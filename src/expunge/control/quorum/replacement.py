@@ -74,7 +74,8 @@ class ReplacementPlanner:
         if vacancy := quorum.vacancy:
             successors = rank_successors(members, vacancy, spares)
             if record := self._plan_addition(quorum, successors):
-                return replace(record, vacancy=vacancy, next_vacancy=quorum.next_vacancy)
+                successor = quorum.successor if record.change and record.change.node == quorum.successor else None
+                return replace(record, vacancy=vacancy, next_vacancy=quorum.next_vacancy, successor=successor)
             addresses = {(node.host, node.base_port) for node in successors}
             for member in () if quorum.next_vacancy else leaving_members:
                 is_blocking = (member.host, member.base_port) in addresses
@@ -91,7 +92,7 @@ class ReplacementPlanner:
                 if now >= self._next_addition_time and (record := self._plan_addition(quorum, successors)):
                     return replace(record, vacancy=member)
             elif successors and (record := _plan_removal(quorum, member, reachable_members)):
-                return replace(record, vacancy=member)
+                return replace(record, vacancy=member, successor=successors[0])
         return quorum
 
     def _plan_addition(self, quorum: Quorum, successors: Sequence[NodeConfig]) -> Quorum | None:

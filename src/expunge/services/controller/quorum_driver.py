@@ -50,6 +50,8 @@ CALL_TIMEOUT_SECONDS = 2
 CLAIM_TIMEOUT_SECONDS = 10
 STEP_INTERVAL_SECONDS = 0.1
 IDLE_INTERVAL_SECONDS = 5
+# A leader of release 0.8.0 would omit `Quorum.successor` from the claim.
+SUCCESSOR_CLUSTER_VERSION = 2
 
 
 async def read_stored_quorum(store: MetadataStore, view: QuorumView) -> bytes | None:
@@ -214,11 +216,16 @@ class QuorumDriver:
         if not is_change_applied(quorum):
             if reason := find_service_blocker(quorum, await find_unreachable_names(self._pool, quorum, self._etcd)):
                 return reason
-            if change.action == "add" and not await self._is_addition_claimed(quorum):
-                return f"the ledger archive has not recorded {change.node.name} yet"
+            # A successor is recorded before the removal, so that no outage of the archive can leave a vacancy.
+            unrecorded_node = quorum.successor
+            if change.action == "add":
+                unrecorded_node = None if change.node == quorum.successor else change.node
+            if unrecorded_node and not await self._is_addition_claimed(quorum):
+                return f"the ledger archive has not recorded {unrecorded_node.name} yet"
         elif not machine.grantors.has_handed_over(quorum.generation, time.monotonic()):
             return "the leases that the old members granted may not have expired"
-        await self._commit_quorum(stored_data, advance_change(quorum))
+        successor = quorum.successor if change.action == "remove" else None
+        await self._commit_quorum(stored_data, replace(advance_change(quorum), successor=successor))
         return None
 
     async def _is_addition_claimed(self, quorum: Quorum) -> bool:
@@ -254,6 +261,8 @@ class QuorumDriver:
                 removed_names = [node.name for node in quorum.members if membership.is_removed(node.name)]
                 nodes = membership.list_storage_nodes()
                 next_quorum = self._planner.plan_change(quorum, reports, nodes, running_nodes, now, removed_names)
+                if next_quorum.successor and machine.shards.catalog.cluster_version < SUCCESSOR_CLUSTER_VERSION:
+                    next_quorum = replace(next_quorum, successor=None)
                 # The successor's addition needs the archive. Until then, a member that returns must keep its seat.
                 opens_vacancy = next_quorum.vacancy and next_quorum.change and next_quorum.change.action == "remove"
                 if opens_vacancy and not await self._is_archive_writable():

@@ -25,6 +25,7 @@ def create_quorum_location(quorum: Quorum, configured_nodes: Iterable[NodeConfig
     """Return the location of a cluster of `expunge node`."""
     other_nodes = set(configured_nodes) - set(quorum.members)
     joining_nodes = [quorum.change.node] if quorum.change and quorum.change.action == "add" else []
+    joining_nodes += [quorum.successor] if quorum.successor else []
     return Location(
         _list_addresses(quorum.members),
         quorum.generation,
