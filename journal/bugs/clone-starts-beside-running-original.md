@@ -20,7 +20,7 @@ A controller records the kernel's boot id and its network namespace on its disk.
 A running leader lists the challenges every 3 s, and answers each. After an answer, the start is refused with `identity_conflict`, unless its own cluster has elected a leader meanwhile.
 
 No fix is possible if the original is stopped or cut off from the archive at the clone's start: the clone and a rollback then have the same disks and the same archive.
-The check also omits empty disks, disks that last ran 0.8.0, and a clone that includes the machine's memory.
+The check also omits a clone that includes the machine's memory. At first it omitted [empty disks](empty-volume-skips-clone-check.md), and [a deposed leader answered](deposed-leader-answers-clone-check.md).
 
 ## Rejected options
 

@@ -1,9 +1,9 @@
 # A paused original's late write of several entries stops its replacement's next start
 
-If a cluster is paused within a write of several erasures to its archive, replaced, and then resumed, the replacement's next start can give
-`archive_forked`. `restore --from-disks` repairs that, and no erasure is lost.
+If a cluster is paused within a write of several erasures to its archive, replaced, and then resumed, the replacement's next start gave
+`archive_forked`. `restore --from-disks` repaired that, and no erasure was lost.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -21,11 +21,21 @@ succeeded, and the cluster then suppressed the users of both branches.
 
 `LedgerArchive.load_position` takes the file with the highest sequence for the head. The version decides only between equal sequences.
 
-## Why it remains
+## Fix
 
-The later epoch could win whatever the sequence. But an original of a release before 0.8.0 obeys no claim, and that rule would hide the erasures that it has acknowledged. The rule must
-tell those two originals apart. The case needs a pause between one check of the claims and one rename, and costs a restore.
+The last file does not count for the head if a file of a later epoch ends within it, and the claims show a replacement. The replacement had not read that file, so the original
+saw the claim after its write, and acknowledged none of its entries. An original of a release before 0.8.0 obeys no claim. It has none of its own either, and its files still count.
+
+## Rejected options
+
+The later epoch could win whatever the sequence. But a repair writes an old block with the current version, so the head would fall behind acknowledged entries.
+That rule would also hide the erasures that a clone, or a release before 0.8.0, has acknowledged.
+
+## Cost
+
+One listing of the claims, only if there is such a file. A late write that crosses a multiple of 1,000 entries has two files. If the first is the paused one, the second still gives `archive_forked`.
 
 ## Tests
 
 - `tests/storage/archive/test_ledger_archive.py::test_late_entries_of_a_replaced_leader_do_not_displace_a_lower_head`
+- `tests/storage/archive/test_ledger_archive.py::test_entries_that_may_be_acknowledged_stay_in_the_head`

@@ -1,6 +1,6 @@
 # A running leader does not notice another writer in its archive
 
-Status: open.
+Status: fixed, up to a stated limit.
 
 ## Found by
 
@@ -14,27 +14,34 @@ Two quorums of one incarnation wrote one archive. Both were `healthy`, and each 
 
 `ArchiveSession` compared the archive's position with its own only when it opened the archive. Later it listed only the claims.
 
-## Partial fix
+## Fix
 
-Every 10 s the leader reads the stored position. If that is forked, or above every command of its term, it confirms that it still leads, and repeats the start-up checks, which apply
-the other writer's erasures. Without the confirmation, a deposed leader would take its successor for a second writer, and need the archive at its next election.
+Each start from rest writes a watermark with a higher version before it serves. After each write, beside its listing of the claims, the leader lists the watermarks. If one is above every command
+of its term, it acknowledges nothing, confirms that it still leads, and repeats the start-up checks, which apply the other writer's erasures. Without the confirmation, a deposed leader would take
+its successor for a second writer, and need the archive at its next election. An idle leader writes every 5 s.
 
-## What remains
+Every 10 s the leader also reads the whole position, which shows a writer that has made no start: a clone of a running machine's memory. At first that was the only check,
+and an original acknowledged 15 erasures beside its clone.
 
-A write does not check for another writer. Until its next check, each leader serves the other's erased users, and acknowledges erasures of its own.
-It recovers by itself only if it has written no erasure since the other's first. Otherwise the archive is forked. In the independent, model-run test of the fixes to seats, claims and clones,
-the original acknowledged 15 more erasures, then stopped with `archive_forked`, and answered every prediction with 503 until `restore --from-disks`, which lost nothing.
+## The limit
+
+Until its next write, each leader serves the other's erased users. If each has committed an erasure that the other lacks, one or both stop with `archive_forked` until `restore --from-disks`, which loses nothing.
+
+No protocol removes this. A second writer starts only if it has the first one's memory, or if the first gave no answer to [its challenge](clone-starts-beside-running-original.md).
+A cluster that is cut off from the archive keeps predicting, so nothing that the second writes can stop it. And both have the same identity, so nothing shows which one should stop.
 
 ## Rejected options
 
-A check in each write would delay every acknowledgment, and the other writer would still serve the user until it writes itself.
+A leader that finds another writer could send a challenge itself. The original is the first to notice, so it would be refused as the clone.
+A check before each append adds a round trip to every acknowledgment, and avoids no fork, because the ledger has the entry by then.
 
 ## Cost
 
-About 30 more listings a minute, for which no acknowledgment waits. A clone that gets past [its own check](clone-starts-beside-running-original.md) now erases users in its original at once, and not at the original's next start.
+One more listing for each write, in parallel with that of the claims, and about 30 a minute for the position. With a twin that was forced past its challenge, the original reached epoch 14 in 70 s,
+against 10 with the periodic check alone, in one run each. No prediction failed in either.
 
 ## Tests
 
 - `tests/system/test_clones.py::test_running_leader_applies_the_erasures_of_a_second_writer`
 - `tests/identity/test_other_histories.py::test_leader_notices_another_writer`
-- `tests/identity/test_undetected_histories.py::test_leader_stops_writing_an_archive_that_has_another_writer`, which is expected to fail
+- `tests/identity/test_undetected_histories.py::test_leader_stops_writing_an_archive_that_has_another_writer`

@@ -16,14 +16,16 @@ The machine has the same files as at a first deployment.
 
 ## Partial fix
 
-A machine founds no cluster while [the deepest mount point](fstab-check-misjudges-mounts.md) at or above the archive's directory is in `/etc/fstab`, and is not mounted. `--skip-archive-check` overrides that.
+A machine founds no cluster while [the deepest mount point](fstab-check-misjudges-mounts.md) at or above the archive's directory is in `/etc/fstab` or has an enabled systemd mount unit, and is not mounted. `--skip-archive-check` overrides that.
 
 ## What remains
 
-A mount by a script or a systemd mount unit, or on a container's host, leaves nothing that the process can read. Its disks, configuration, secrets and archive directory then have the same bytes as
+A mount by a script, or on a container's host, leaves nothing that the process can read. Its disks, configuration, secrets and archive directory then have the same bytes as
 at a first deployment, which must found the cluster, so no check can decide. A declaration at every first start would, and breaks every documented first deployment.
+The clone check cannot help either, because its challenge goes to the same empty directory. A bucket has no such case: it is reachable with its files, or the start fails.
 
 ## Tests
 
 - `tests/identity/test_undetected_histories.py::test_new_machine_founds_no_cluster_below_a_missing_mount_of_its_fstab`
+- `tests/identity/test_undetected_histories.py::test_enabled_mount_unit_shows_a_missing_mount`
 - `tests/identity/test_undetected_histories.py::test_new_machine_founds_no_cluster_beside_its_unmounted_archive`, which is expected to fail

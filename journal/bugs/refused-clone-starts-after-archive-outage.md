@@ -21,7 +21,7 @@ and a controller that has had an answer refuses until its process ends. The last
 
 ## Cost
 
-If the original stops for good, its refused clone needs a restart, as the message says. So does a controller that had an answer from the last leader of its own cluster, if no other controller takes over.
+If the original stops for good, its refused clone needs a restart, as the message says.
 The answer is not stored, so a clone that restarts while its original has no leader starts, as any clone does then.
 
 ## Tests

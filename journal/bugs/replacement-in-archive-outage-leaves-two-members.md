@@ -1,6 +1,6 @@
 # An automatic replacement in an outage of the archive shrinks the quorum to two
 
-Status: fixed, unless [the outage begins during the replacement](archive-outage-interrupts-replacement.md).
+Status: fixed, as is [an outage that begins during the replacement](archive-outage-interrupts-replacement.md).
 
 ## Found by
 
