@@ -16,7 +16,7 @@ Two quorums of one incarnation wrote one archive. Both were `healthy`, and each 
 
 ## Fix
 
-Each start from rest writes a watermark with a higher version before it serves. After each write, beside its listing of the claims, the leader lists the watermarks. If one is above every command
+Each start from rest skips many versions, and writes its committed one to `starts/` before its first entry. After each write, beside its listing of the claims, the leader lists that directory. If a version is above every command
 of its term, it acknowledges nothing, confirms that it still leads, and repeats the start-up checks, which apply the other writer's erasures. Without the confirmation, a deposed leader would take
 its successor for a second writer, and need the archive at its next election. An idle leader writes every 5 s.
 
@@ -33,6 +33,8 @@ A cluster that is cut off from the archive keeps predicting, so nothing that the
 ## Rejected options
 
 A leader that finds another writer could send a challenge itself. The original is the first to notice, so it would be refused as the clone.
+A first version listed the watermarks. A versioned bucket keeps a delete marker for each, and one without deletions the file itself, so acknowledgments would slow down with the cluster's age.
+The reservations are not committed, and a candidate that loses the election can write a higher one than the winner.
 A check before each append adds a round trip to every acknowledgment, and avoids no fork, because the ledger has the entry by then.
 
 ## Cost

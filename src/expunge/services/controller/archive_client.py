@@ -331,11 +331,9 @@ class ArchiveSession:
 
     async def _check_writers(self, archive: LedgerArchive) -> None:
         start_time, claims = asyncio.get_running_loop().time(), [archive.claims]
-        _, version = await asyncio.gather(
-            check_claims(claims, self.client.incarnation), archive.read_watermark_version()
-        )
+        _, version = await asyncio.gather(check_claims(claims, self.client.incarnation), archive.read_start_version())
         if version > self._max_version:
-            await check_claims(claims, self.client.incarnation)  # A replacement writes its claim before a watermark.
+            await check_claims(claims, self.client.incarnation)  # A replacement writes its claim before it starts.
             if self.confirm_leadership:
                 await self.confirm_leadership()
             raise RollbackSuspectedError(f"another leader writes the ledger archive: {version=}")

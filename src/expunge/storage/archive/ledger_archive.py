@@ -17,6 +17,7 @@ the tombstone key. `migrations/old_archives.py` finds those of an earlier releas
     watermarks/GENERATION_SEQUENCE_VERSION                 empty; the search for the head starts here
     changes/CHANGE_NUMBER                                  empty; see `HeaderRecord.change_number`
     reservations/VERSION                                   empty; the first version of the last start
+    starts/VERSION                                         empty; like it, but committed; shows a second writer
     GENERATION_entries_BLOCK/FIRST_LAST_DIGEST_VERSION     the entries with sequences FIRST to LAST
     GENERATION_erasures_BLOCK/DIGEST                       records of erasures, one for each state
 
@@ -65,6 +66,8 @@ _LEADER_BOOT_ID_NAME = "leader-boot-id"
 _PENDING_MOVE_NAME = "pending-move"
 _SUCCESSOR_NAME = "successor"
 _CONCURRENT_READ_COUNT = 16
+# A start from rest skips more versions than this, and so does a new epoch.
+_MIN_START_VERSION_GAP = 1_000_000
 # A block with fewer files was back-filled, or consists of a few waves, and gains nothing from a compaction.
 _MIN_COMPACTED_FILE_COUNT = 8
 # The leader verifies and compacts blocks on its event loop, and a block can have millions of records. So it decodes one
@@ -164,15 +167,6 @@ def get_block_index(sequence: int) -> int:
     return max(sequence - 1, 0) // SEQUENCES_PER_BLOCK
 
 
-def _parse_watermarks(names: Iterable[str]) -> list[_Watermark]:
-    watermarks = []
-    for name in names:
-        with contextlib.suppress(ValueError):  # Another program's file.
-            generation, sequence, version = name.split("_")
-            watermarks.append(_Watermark(generation, int(sequence), int(version)))
-    return watermarks
-
-
 def _is_late_file(file: _EntryFile, files: Iterable[_EntryFile]) -> bool:
     """Return whether a later epoch has ended one of `files` within `file`, and so had not read it."""
     return any(
@@ -223,7 +217,11 @@ class LedgerArchive:
     async def load_position(self) -> None:
         """Set `head`, `version` and `change_number`, from file names alone."""
         self._watermark_names = await self._files.list_names(f"{self.id}/watermarks")
-        watermarks = _parse_watermarks(self._watermark_names)
+        watermarks = []
+        for name in self._watermark_names:
+            with contextlib.suppress(ValueError):  # Another program's file.
+                generation, sequence, version = name.split("_")
+                watermarks.append(_Watermark(generation, int(sequence), int(version)))
         latest = max(watermarks, default=_Watermark(_FIRST_GENERATION, 0, 0))
         self._generation, self._watermark_sequence = latest.generation, latest.sequence
         first_block_index = get_block_index(latest.sequence)
@@ -251,10 +249,9 @@ class LedgerArchive:
         await stored.load_position()
         return stored.head, stored.version
 
-    async def read_watermark_version(self) -> int:
-        """Return the highest stored one, with one listing. Each leader writes a watermark before its first entry."""
-        watermarks = _parse_watermarks(await self._files.list_names(f"{self.id}/watermarks"))
-        return max((watermark.version for watermark in watermarks), default=0)
+    async def read_start_version(self) -> int:
+        """Return the committed version of the last start, or 0. A bucket may keep every deleted watermark's name."""
+        return max(await self._list_numbers("starts"), default=0)
 
     # Identity
 
@@ -451,6 +448,8 @@ class LedgerArchive:
         async with self._watermark_lock:
             name = f"{self._generation}_{self.head.sequence}_{max(self.version, version)}"
             await self._files.write_file(f"{directory}/{name}", b"")
+            if version >= self.version + _MIN_START_VERSION_GAP:
+                await self._raise_number("starts", version)
             self.version = max(self.version, version)
             old_names, self._watermark_names = set(self._watermark_names) - {name}, [name]
         await self.delete_files(f"{directory}/{name}" for name in old_names)
@@ -476,9 +475,7 @@ class LedgerArchive:
 
     async def write_reservation(self, first_version: int) -> None:
         """Record that the versions from `first_version` on may be used. Unlike `version`, it is not yet committed."""
-        await self._files.write_file(f"{self.id}/reservations/{first_version}", b"")
-        old_versions = [version for version in await self._list_numbers("reservations") if version < first_version]
-        await self.delete_files(f"{self.id}/reservations/{version}" for version in old_versions)
+        await self._raise_number("reservations", first_version)
 
     async def put_erasures(self, erasures: Iterable[ErasureDetails]) -> None:
         """Store finished erasures, whose receipts would otherwise be lost with the ledger."""
@@ -544,6 +541,11 @@ class LedgerArchive:
 
     async def _list_numbers(self, directory: str) -> set[int]:
         return set(map(int, filter(str.isdecimal, await self._files.list_names(f"{self.id}/{directory}"))))
+
+    async def _raise_number(self, directory: str, number: int) -> None:
+        await self._files.write_file(f"{self.id}/{directory}/{number}", b"")
+        old_numbers = [item for item in await self._list_numbers(directory) if item < number]
+        await self.delete_files(f"{self.id}/{directory}/{item}" for item in old_numbers)
 
     async def _list_entry_files(self, block_index: int) -> list[_EntryFile]:
         files = []
