@@ -1,11 +1,13 @@
 """What a leader's session knows of an earlier archive without a pointer, and of another writer in its own."""
 
 import shutil
+from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
 
 from expunge.control import events
+from expunge.errors import NotLeaderError
 from expunge.formats import EPOCH_SHIFT, LedgerHead
 from expunge.services.controller.archive_client import ArchiveSession
 from expunge.services.controller.archive_monitor import ArchiveMonitor
@@ -77,6 +79,22 @@ async def test_upgrade_after_a_move_without_a_pointer_stops_no_acknowledgment(cr
     await moved.client.write_record(replace(record, awaits_pointer=False))
     session = await open_session(moved)
     assert moved.client.pointer_errors and permits_acknowledgments(session)
+
+
+async def test_start_whose_watermark_is_lost_is_no_second_writer(create_settings, tmp_path):
+    await (disks := Disks(create_settings("abc"))).start_cluster()
+    await disks.archive.write_watermark(1 << EPOCH_SHIFT)
+    (path,) = tmp_path.glob("archive/*/*/watermarks/*")
+    path.rename(path.with_name("000000_0_0"))
+    assert await (await open_session(disks)).archive.read_start_version() == 1 << EPOCH_SHIFT
+
+
+async def test_deposed_leader_does_not_take_its_successor_for_a_second_writer(create_settings):
+    await (disks := Disks(create_settings("abc"))).start_cluster()
+    session = await open_session(disks)
+    session.confirm_leadership = AsyncMock(side_effect=NotLeaderError("deposed"))
+    await disks.archive.write_watermark(1 << EPOCH_SHIFT)
+    assert isinstance(await session.execute_command(events.WriteArchiveVersion(2)), events.ArchiveCommandFailed)
 
 
 @pytest.mark.parametrize("write", ["version", "entry"])

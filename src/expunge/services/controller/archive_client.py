@@ -269,6 +269,8 @@ class ArchiveSession:
         self._check_time = -math.inf
         # The highest that a command has had. Those of the term's first append cover all writes of earlier leaders.
         self._max_sequence = self._max_version = 0
+        # What the archive had when it was opened. It is above every version if the watermarks were lost.
+        self._initial_start_version = 0
         # Set by the term's ArchiveMonitor. Without it, a deposed leader would take its successor for a second writer.
         self.confirm_leadership: Callable[[], Awaitable[None]] | None = None
 
@@ -295,7 +297,7 @@ class ArchiveSession:
             self._max_version = max(self._max_version, command.version)
         try:
             if self.archive and asyncio.get_running_loop().time() > self._check_time + 2 * CHECK_INTERVAL_SECONDS:
-                await self._check_writers(self.archive)  # After a pause, a write would fork the replacement's chain.
+                await self._check_claims(self.archive)  # After a pause, a write would fork the replacement's chain.
             if isinstance(command, events.AppendToArchive):
                 if archive := self.archive:
                     await archive.write_disk_list(command.disk_list)
@@ -319,7 +321,7 @@ class ArchiveSession:
             else:
                 await archive.put_erasures(command.erasures)
             # An acknowledgment follows only a write that any replacement, or any later writer, reads.
-            await self._check_writers(archive)
+            await self._check_claims(archive)
         except ClusterReplacedError:
             raise
         except UnavailableError as error:
@@ -329,10 +331,11 @@ class ArchiveSession:
             return events.ArchiveCommandFailed(command, f"{self.record.location}: {error}")
         return events.ArchiveUpdated(command, archive.head.sequence, archive.version)
 
-    async def _check_writers(self, archive: LedgerArchive) -> None:
+    async def _check_claims(self, archive: LedgerArchive) -> None:
+        """Also raise RollbackSuspectedError if another cluster with this identity has started."""
         start_time, claims = asyncio.get_running_loop().time(), [archive.claims]
         _, version = await asyncio.gather(check_claims(claims, self.client.incarnation), archive.read_start_version())
-        if version > self._max_version:
+        if version > max(self._max_version, self._initial_start_version):
             await check_claims(claims, self.client.incarnation)  # A replacement writes its claim before it starts.
             if self.confirm_leadership:
                 await self.confirm_leadership()
@@ -350,7 +353,11 @@ class ArchiveSession:
             raise RollbackSuspectedError(
                 f"the ledger archive is ahead or forked: {archive.version=}, {archive.head.sequence=}"
             )
-        await asyncio.gather(archive.write_disk_list(command.disk_list), archive.write_leader_boot_id(read_boot_id()))
+        self._initial_start_version, *_ = await asyncio.gather(
+            archive.read_start_version(),
+            archive.write_disk_list(command.disk_list),
+            archive.write_leader_boot_id(read_boot_id()),
+        )
         # This proves that the archive is writable, and records the version before a back-fill, which may take long.
         await archive.write_change_number(command.change_number)
         await archive.write_watermark(command.version)
