@@ -37,4 +37,5 @@ every cluster that has once deleted its old archive.
 
 - `tests/identity/test_other_histories.py::test_no_erasure_is_acknowledged_until_a_restore_from_before_the_move_finds_it`
 - `tests/identity/test_undetected_histories.py::test_no_erasure_is_acknowledged_in_the_copy_of_an_archive_without_a_pointer`
+- `tests/system/test_ledger_archive_checks.py::test_snapshot_from_before_a_move_follows_the_pointer`, whose renamed case now expects the wait, and then declares the rename
 - `tests/system/test_storage_identity_gaps.py::test_retired_alias_of_the_endpoint_does_not_advise_deleting_the_archive`
