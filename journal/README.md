@@ -253,15 +253,16 @@ before the split into subpackages.
 
 ## Open bugs
 
-- [An outage of the archive that begins during a replacement leaves two members](bugs/archive-outage-interrupts-replacement.md)
 - [One input can restart a plug-in on every predictor](bugs/serving-fatal-input-restarts-plug-in.md)
 - [A plug-in's undeclared file changes, and one version gives two scores](bugs/plug-in-undeclared-file-changes-scores.md)
 - [One new machine beside an unmounted archive founds its cluster again](bugs/new-machine-misses-unmounted-archive.md)
 - [A running leader does not notice another writer in its archive](bugs/leader-misses-second-archive-writer.md)
+- [The health raises four false alarms](bugs/health-raises-false-alarms.md)
+- [Ledgers that cannot write are `healthy`](bugs/health-misses-unwritable-ledger.md)
+- [A cut link between two followers is `healthy`, and the leader's node may stop](bugs/health-misses-link-between-followers.md)
 - [gRPC clients never repeat a refusal, and some statuses mislead clients](bugs/grpc-refusals-are-not-retried.md)
 - [Concurrent exports deadlock a gateway, and abandoned receipts stall it](bugs/gateway-exports-deadlock-executor.md)
 - [The correction of a record that is numbered 0 is refused](bugs/ingest-refuses-correction-of-record-0.md)
-- [A paused original's late write of several entries stops its replacement's next start](bugs/identity-late-entries-fork-the-archive.md)
 - [Predictions stop if grantors restart while no leader can commit](bugs/serving-restarted-grantors.md)
 - [A slow prediction request gets 503 under frequent erasures](bugs/serving-slow-request-fails-under-erasures.md)
 - [A third copy that is still being written makes the health `degraded`](bugs/status-copy-in-flight-degrades.md)
@@ -933,3 +934,11 @@ No program can decide these cases. Each entry has the argument.
 - [An outage of the archive is reported as damage, or as a member's missing mount](bugs/health-blames-archive-in-outage.md)
 - [Stores that cannot write are `healthy`](bugs/health-misses-unwritable-store.md)
 - [The health does not name a vacant seat of the quorum](bugs/health-omits-vacant-seat.md)
+- [A restore revives erased users while `archive_pointer_missing` lasts](bugs/restore-misses-archive-without-pointer.md)
+- [A running leader does not notice another writer in its archive](bugs/leader-misses-second-archive-writer.md)
+- [A paused original's late write of several entries stops its replacement's next start](bugs/identity-late-entries-fork-the-archive.md)
+- [An outage of the archive that begins during a replacement leaves two members](bugs/archive-outage-interrupts-replacement.md)
+- [A deposed leader makes its own cluster pass for a clone](bugs/deposed-leader-answers-clone-check.md)
+- [An empty volume starts beside its running original](bugs/empty-volume-skips-clone-check.md)
+- [Empty disks forget that the previous archive awaits its pointer](bugs/empty-disks-forget-awaited-pointer.md)
+- [The receipt of a reset shard says that its model was retrained](bugs/receipts-reset-shard-claims-retraining.md)

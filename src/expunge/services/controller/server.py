@@ -229,6 +229,7 @@ class Controller:
         """Another controller answers or commits within its term, so it has passed the start-up checks."""
         self._guard.is_at_rest, self._refusal = False, None
         self._guard.bucket_move.record_location()
+        self._guard.clone_check.record_boot_id()
 
     def _create_leader_id(self) -> bytes:
         return self._leader_prefix + secrets.token_hex(8).encode()
