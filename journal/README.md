@@ -271,6 +271,7 @@ before the split into subpackages.
 - [A dead letter keeps its user's data after the erasure](bugs/dead-letters-keep-erased-data.md)
 - [Erased users outlast `--keep-days` while backups fail](bugs/failing-backups-keep-erased-users.md)
 - [A backup from before a retrain identifies the erased user](bugs/backup-identifies-untrained-erasure.md)
+- [A restore revives erased users while `archive_pointer_missing` lasts](bugs/restore-misses-archive-without-pointer.md)
 
 ## Stated limits
 

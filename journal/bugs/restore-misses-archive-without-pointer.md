@@ -1,6 +1,6 @@
 # A restore revives erased users while `archive_pointer_missing` lasts
 
-Status: fixed.
+Status: open.
 
 ## Found by
 
@@ -19,23 +19,23 @@ Only the pointer leads from the old archive to the new one, and acknowledgments 
 The ledger's record of the archive has the flag `awaits_pointer`, from a move to a new archive until every earlier archive has its pointer, or a start with `--skip-archive-check` has declared it deleted.
 Meanwhile erasures are enforced and retrained, and stay `queued`. An acknowledgment only reads the flag from memory.
 
-The flag is also set after a move to a copy of the archive's files. The exception is a second name of one endpoint: the leader writes a new marker, and finds it under the old name.
+## What remains
 
-## Earlier attempts
+A move to a copy of the archive's files sets no flag. With the old location unmounted, the leader cannot tell that from a renamed directory or a second name of one endpoint, which are safe.
+A first version held the acknowledgments there too. The tests of both safe cases then failed, because they had no acknowledgment until a start with `--skip-archive-check`.
 
-A first version held every move, and failed the tests of a renamed directory and of a second name. The next one exempted every archive that had the previous marker, and so every copy.
-With the old location absent, no file shows whether a directory was renamed or copied. Inode numbers were rejected, because a block-level copy keeps them. So the operator declares a rename.
+A second attempt held every move except that to a second name, which it proved by finding the new marker under the old name. The test below passed. But erasures then stayed `queued`
+after a plain `mv` of the archive, and after `up --moved` on a data directory of 0.8.0 whose archive had moved with it. A system test and the stored clusters of `tests/compatibility` hung.
+Inode numbers would show a rename, but not a move to another disk, and a block-level copy keeps them.
+
+A move under 0.8.0 sets no flag either, and has only the health problem. That release retried the pointer silently for ever, so an upgrade would otherwise stop the acknowledgments of
+every cluster that has once deleted its old archive.
 
 ## Cost
 
-After a move away from a lost or renamed archive, or from a bucket whose keys the new setting lacks, acknowledgments and purges resume only with the restart that has `--skip-archive-check`.
-
-A move under 0.8.0 sets no flag, and has only the health problem. That release retried the pointer silently for ever, so an upgrade would otherwise stop the acknowledgments of
-every cluster that has once deleted its old archive.
+After a move away from a lost archive, or from a bucket whose keys the new setting lacks, acknowledgments and purges resume only with the restart that has `--skip-archive-check`.
 
 ## Tests
 
 - `tests/identity/test_other_histories.py::test_no_erasure_is_acknowledged_until_a_restore_from_before_the_move_finds_it`
-- `tests/identity/test_undetected_histories.py::test_no_erasure_is_acknowledged_in_the_copy_of_an_archive_without_a_pointer`
-- `tests/system/test_ledger_archive_checks.py::test_snapshot_from_before_a_move_follows_the_pointer`, whose renamed case now expects the wait, and then declares the rename
-- `tests/system/test_storage_identity_gaps.py::test_retired_alias_of_the_endpoint_does_not_advise_deleting_the_archive`
+- `tests/identity/test_undetected_histories.py::test_no_erasure_is_acknowledged_in_the_copy_of_an_archive_without_a_pointer`, which is expected to fail

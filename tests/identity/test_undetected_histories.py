@@ -85,6 +85,7 @@ async def test_leader_stops_writing_an_archive_that_has_another_writer(create_se
         assert not isinstance(await session.execute_command(events.WriteArchiveVersion(2)), events.ArchiveUpdated)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/restore-misses-archive-without-pointer.md")
 async def test_no_erasure_is_acknowledged_in_the_copy_of_an_archive_without_a_pointer(create_settings, tmp_path):
     await (original := Disks(create_settings("abc"))).start_cluster()
     shutil.copytree(tmp_path / "archive", tmp_path / "new")

@@ -219,11 +219,6 @@ def test_snapshot_from_before_a_move_follows_the_pointer(start_cluster, tmp_path
         old_directory.rename(new_directory)
     cluster.config_text = create_archive_config(new_directory)
     cluster.start()
-    if is_renamed:  # It has the same files as a copy of an unmounted archive, until the operator declares otherwise.
-        wait_until(lambda: "archive_pointer_missing" in list_problem_codes(cluster))
-        with cluster.create_client() as client:
-            assert any("Acknowledgments and purges wait" in item.message for item in client.get_status().problems)
-        cluster.start("--skip-archive-check")
     _, version = purge_user(cluster, "u1")
     cluster.stop()
     shutil.copytree(cluster.data_directory, tmp_path / "later-snapshot")

@@ -202,6 +202,8 @@ class ArchiveClient:
         # Empty disks are judged by this location, so it follows the changes of the quorum.
         await archive.claims.write_claim(create_claim(self.settings, record.incarnation))
         is_marked = previous and previous.marker and await archive.has_marker(previous.marker)
+        # An archive with the previous marker may be the previous one, renamed, so that no pointer can ever be written.
+        is_new_move = previous and previous.marker and not is_marked and not is_same_location(previous, record)
         # A new marker tells a copy of the bucket at another endpoint from the bucket that it was copied from.
         if previous and previous.location == record.location and not is_same_location(previous, record):
             is_marked = False
@@ -224,22 +226,12 @@ class ArchiveClient:
             pending = [replace(item, marker="", old_owner=None) for item in pending]
         if has_returned:
             await archive.write_successor(record)
-        if self.pointer_errors and previous and (previous.awaits_pointer or await self._is_new_move(previous, record)):
-            record = replace(record, awaits_pointer=True)
-        record = replace(record, predecessors=tuple(pending))
+        awaits_pointer = bool(self.pointer_errors and previous and (is_new_move or previous.awaits_pointer))
+        record = replace(record, predecessors=tuple(pending), awaits_pointer=awaits_pointer)
         await archive.write_pending_move(record if record.awaits_pointer else None)
         if record != previous:
             await self.write_record(record, rank)
         return record
-
-    async def _is_new_move(self, previous: ArchiveRecord, record: ArchiveRecord) -> bool:
-        """Only a new marker that appears at the previous location proves that both locations have the same files."""
-        if not previous.marker or is_same_location(previous, record):
-            return False
-        with contextlib.suppress(UnavailableError):
-            if record.marker != previous.marker:
-                return await find_marked_archive(self.settings, relocate_record(record, previous)) is None
-        return True
 
     async def _write_pointer(self, predecessor: ArchiveRecord, record: ArchiveRecord) -> bool:
         """Return whether the archive of `predecessor` needs no more attempts. Failures go to `pointer_errors`."""

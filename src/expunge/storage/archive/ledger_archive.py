@@ -110,7 +110,7 @@ class ArchiveRecord(Message, frozen=True):
     # None before release 0.8.0.
     cluster_id: str | None = None
     incarnation: Incarnation = Incarnation()
-    # Acknowledgments wait for a pointer in `predecessors`. False after a move before 0.9.0.
+    # Acknowledgments wait for a pointer in `predecessors`. False if the files were moved too, or before 0.9.0.
     awaits_pointer: bool = False
 
     def is_written(self) -> bool:
