@@ -943,3 +943,5 @@ No program can decide these cases. Each entry has the argument.
 - [An empty volume starts beside its running original](bugs/empty-volume-skips-clone-check.md)
 - [Empty disks forget that the previous archive awaits its pointer](bugs/empty-disks-forget-awaited-pointer.md)
 - [The receipt of a reset shard says that its model was retrained](bugs/receipts-reset-shard-claims-retraining.md)
+- [An idle cluster never notices a rule that expires its objects](bugs/idle-store-misses-lifecycle-rule.md)
+- [A worker cannot renew its certificate after a change of authority or gateway](bugs/worker-renews-through-stale-address.md)

@@ -1,6 +1,6 @@
 # A backup from before a retrain identifies the erased user
 
-Status: open, only if the retrain stalls.
+Status: open, if the retrain stalls or erasures keep arriving.
 
 ## Found by
 
@@ -17,8 +17,9 @@ The model of that shard has learned from the user, so the backup must omit it, a
 
 ## Fix
 
-After its first pass, the command waits for each such shard outside the ledger's layout, and copies it again once it has retrained (`cluster/backup/pending_shards.py`). It does so up to four times, because a new
-erasure can arrive. If a share p of the shards awaits a retrain, p to the fifth power remains marked. Where that is large, the marks are those of many users.
+The command first waits for the pending retrains outside the ledger's layout (`cluster/backup/pending_shards.py`). If a new erasure marks a shard during the pass, it waits again, and copies that whole ensemble once more.
+
+The first attempt copied only the marked shards again. The independent, model-run test of that fix identified the user of 1,500 from the second copy itself: by its file's time, and under ingest by its model's batch number.
 
 | Option | Verdict |
 |---|---|
@@ -30,10 +31,11 @@ erasure can arrive. If a share p of the shards awaits a retrain, p to the fifth 
 ## What remains
 
 The wait ends after half of `deadline_seconds`, which is what A7 allows a retrain, or when the shard's job fails. The backup then keeps the mark, because a cluster that cannot train needs its backup most.
+An erasure that arrives during the second pass is marked too. Under steady erasures and a slow model that is the usual case, so more passes would only multiply the cost.
 
 ## Cost
 
-None with only the first ensemble, or without a pending erasure. Otherwise a backup takes at least a second longer, and up to 450 s by default, and downloads those shards again.
+None with only the first ensemble, or without a pending erasure. Otherwise a backup takes at least a second longer, and up to 450 s by default, and can download those ensembles twice.
 
 ## Tests
 

@@ -2,11 +2,12 @@
 
 import itertools
 import signal
+import time
 from types import SimpleNamespace
 
 import pytest
 
-from expunge.cluster.backup import pending_shards
+from expunge.cluster.backup import download, pending_shards
 from expunge.cluster.backup.directory import Backup
 from expunge.cluster.backup.download import create_backup
 from expunge.data.tombstones.listed_shards import is_shard_listed
@@ -15,7 +16,7 @@ from expunge.training.manifests import decode_manifest
 from tests.support.ensembles import build_ensemble, check_ensembles
 from tests.support.in_memory_shard import create_record
 from tests.support.restores import run_backup, run_restore
-from tests.support.system import create_config, create_records, remove_users
+from tests.support.system import SHARD_COUNT, create_config, create_records, remove_users
 from tests.support.waiting import WAIT_SECONDS, wait_until
 
 ENSEMBLE_NAMES = ["default", "second"]
@@ -71,27 +72,37 @@ def test_delta_segments_in_a_backup_do_not_identify_the_shard_of_a_purged_user(s
 
 
 @pytest.mark.parametrize(
-    "is_training_stalled",
+    "timing",
     [
-        False,
+        "before",
+        "during",
         pytest.param(
-            True,
+            "stalled",
             marks=pytest.mark.xfail(
                 strict=True, raises=AssertionError, reason="journal/bugs/backup-identifies-untrained-erasure.md"
             ),
         ),
     ],
 )
-def test_backup_before_the_retrain_marks_no_shard_of_a_second_layout(
-    start_cluster, tmp_path, monkeypatch, is_training_stalled
-):
-    def resume_training(count, total):
-        if count == total and not is_training_stalled:
-            cluster.signal_processes(signal.SIGCONT, role="trainer")
+def test_backup_before_the_retrain_marks_no_shard_of_a_second_layout(start_cluster, tmp_path, monkeypatch, timing):
+    def erase_user():
+        client.erase(["u0"], wait="queued")
+        wait_until(lambda: client.get_status().erasure_sequence)
 
-    if is_training_stalled:
+    def resume_training(seconds):
+        cluster.signal_processes(signal.SIGCONT, role="trainer")
+        time.sleep(seconds)
+
+    def record_pass(function, indexes, map_in_threads=download.map_in_threads):
+        if timing == "during" and not passes:
+            erase_user()
+        passes.append(len(indexes))
+        return map_in_threads(function, indexes)
+
+    passes, clock = [], SimpleNamespace(monotonic=time.monotonic, sleep=resume_training)
+    if timing == "stalled":
         clock = SimpleNamespace(monotonic=itertools.count(0, 100).__next__, sleep=lambda seconds: None)
-        monkeypatch.setattr(pending_shards, "time", clock)
+    monkeypatch.setattr(pending_shards, "time", clock)
     cluster, records = start_cluster(create_config(), node_count=1), create_records(120)
     with cluster.create_client() as client:
         client.ingest(records)
@@ -99,15 +110,19 @@ def test_backup_before_the_retrain_marks_no_shard_of_a_second_layout(
         check_ensembles(client, records, ENSEMBLE_NAMES)
         cluster.signal_processes(signal.SIGSTOP, role="trainer")
         try:
-            client.erase(["u0"], wait="queued")
-            wait_until(lambda: client.get_status().erasure_sequence)
-            create_backup(client, tmp_path / "backup", resume_training)
+            if timing != "during":
+                erase_user()
+            with monkeypatch.context() as patch:
+                patch.setattr(download, "map_in_threads", record_pass)
+                create_backup(client, tmp_path / "backup", lambda count, total: None)
         finally:
             cluster.signal_processes(signal.SIGCONT, role="trainer")
     backup = Backup(tmp_path / "backup")
     shards = [shard for shard in backup.shards if not is_shard_listed(shard.shard_index)]
     assert [bool(shard.model and not shard.results) for shard in shards] == [True] * 7
     assert len({read_job_counters(backup, shard) for shard in shards}) == 1
+    # A shard that is copied alone would differ from its neighbors in its time and its batch number.
+    assert passes == [SHARD_COUNT + 7] + [7] * (timing == "during")
 
     cluster.stop()
     run_restore(cluster, tmp_path / "backup")

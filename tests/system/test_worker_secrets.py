@@ -185,9 +185,12 @@ def test_retiring_a_token_revokes_its_certificates_and_the_worker_renews_its_own
         secrets, secrets_path, gateway_url = cluster.secrets, tmp_path / "a/etc/secrets.json", cluster.get_url("a")
         (token_path := tmp_path / "token").write_text(secrets.worker_token)
         variables = {"EXPUNGE_GATEWAY_URLS": gateway_url, "EXPUNGE_CA_FILE": str(cluster.ca_file)}
-        worker_variables = variables | {"EXPUNGE_TOKEN_FILE": str(token_path)}
+        (ca_path := tmp_path / "start-ca.pem").write_bytes(cluster.ca_file.read_bytes())
+        worker_variables = variables | {"EXPUNGE_TOKEN_FILE": str(token_path), "EXPUNGE_CA_FILE": str(ca_path)}
         with run_worker(tmp_path / "worker", worker_variables, "--predictors=1") as worker:
             url = urlsplit(worker.read_announcement()["predictor_url"])
+            # As after a change of the authority, the file of the worker's start verifies no gateway.
+            ca_path.write_bytes(CertificateAuthority("retired").certificate)
             wait_until(fetch_verified_certificate)
             leaked_certificate = json.loads(enroll_worker(secrets.worker_token).body)["predictor_certificate"]
             old_authorities = wait_until(fetch_authorities)

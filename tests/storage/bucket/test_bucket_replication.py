@@ -14,6 +14,7 @@ from obstore.store import S3Store
 from expunge.cluster.backup.bucket import BackupBucket
 from expunge.config import S3Config
 from expunge.errors import InvalidInputError, UnavailableError
+from expunge.services.store.bucket_directory import BucketDirectory
 from expunge.storage.bucket import objects
 from expunge.storage.bucket.features import check_bucket_features
 from expunge.storage.bucket.objects import Bucket
@@ -130,3 +131,14 @@ async def test_rules_are_read_with_a_role_and_a_private_authority(tmp_path, sour
         request_count = len(queries)
         assert await find_replication_error(create_store(config, "cluster"))
     assert len(queries) == request_count + 1 and queries[-1]["X-Amz-Credential"][0].startswith("ROLEKEY/")
+
+
+async def test_store_that_writes_nothing_reports_a_new_expiration_rule(mock_s3, tmp_path, monkeypatch):
+    monkeypatch.setattr(objects, "RULE_CHECK_INTERVAL_SECONDS", 0)
+    directory = BucketDirectory(Bucket(mock_s3.config, "cluster"), None, None, tmp_path, 0)
+    await directory.check_rules()
+    assert not directory.get_error()
+    mock_s3.rules["LifecycleConfiguration"] = f"<Rule>{EXPIRATION}</Rule>"
+    await directory.check_rules()
+    assert "lifecycle" in directory.get_error()
+    assert not mock_s3.objects

@@ -109,11 +109,9 @@ def run_worker(
             f"{f' at {url}' if url else ''}. Press Ctrl-C to stop them."
         )
 
-        async def fetch_predictor_enrollment(token: str) -> Enrollment:
-            renewal = replace(request, has_trainers=False)
-            return await _fetch_enrollment(
-                dataclasses.replace(address, token=token), renewal, connection.timeout_seconds
-            )
+        async def fetch_predictor_enrollment(token: str, gateway_urls: list[str], ca_file: str) -> Enrollment:
+            nodes = dataclasses.replace(address, token=token, gateway_urls=gateway_urls, ca_file=ca_file)
+            return await _fetch_enrollment(nodes, replace(request, has_trainers=False), connection.timeout_seconds)
 
         WorkerSupervisor(enrollment, settings, address.token, fetch_predictor_enrollment).run_until_stopped(
             slots, predictors, connection.timeout_seconds, lambda: print_result(result, text, json)

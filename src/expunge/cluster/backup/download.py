@@ -28,7 +28,7 @@ from expunge.cluster.backup.directory import (
     get_catalog,
     get_shard_file_name,
 )
-from expunge.cluster.backup.pending_shards import replace_pending_copies
+from expunge.cluster.backup.pending_shards import download_retrained_shards
 from expunge.cluster.files import create_private_directory, open_private, write_private_file
 from expunge.data.kernels.parallel import map_in_threads
 from expunge.errors import (
@@ -165,17 +165,17 @@ def download_archives(
             return None  # Its ensemble was deleted.
 
     shards: dict[int, ArchiveReader[ShardCopy] | None] = {}
-    for index, shard in zip(ensemble_names, map_in_threads(download_shard, ensemble_names), strict=True):
-        shards[index] = shard
-        report_progress(len(shards), len(ensemble_names))
 
-    def replace_copy(index: int) -> ShardCopy | None:
-        destination.delete_file(get_shard_file_name(index))
-        shards[index] = shard = download_shard(index)
-        return shard.contents if shard else None
+    def download_shards(indexes: list[int]) -> list[ShardCopy]:
+        for index in shards.keys() & indexes:
+            destination.delete_file(get_shard_file_name(index))
+            del shards[index]
+        for index, shard in zip(indexes, map_in_threads(download_shard, indexes), strict=True):
+            shards[index] = shard
+            report_progress(len(shards), len(ensemble_names))
+        return [shard.contents for shard in shards.values() if shard]
 
-    copies = {index: shard.contents for index, shard in shards.items() if shard}
-    replace_pending_copies(client, copies, ensemble_names, replace_copy)
+    download_retrained_shards(client, ensemble_names, download_shards)
     # The ledger comes last, so that it has every erasure that a shard has applied.
     ledger = _download_archive(
         lambda file: client.download_backup_archive(None, file), destination, LEDGER_FILE_NAME, LedgerCopy

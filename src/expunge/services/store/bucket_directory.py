@@ -95,6 +95,11 @@ class BucketDirectory:
         with self._record_errors():
             await self._bucket.write(key, data, self._record_unknown_outcome)
 
+    async def check_rules(self) -> None:
+        """An expiration rule also deletes the objects of a cluster that writes nothing."""
+        with contextlib.suppress(UnavailableError), self._record_errors():
+            await self._bucket.check_rules()
+
     async def update_listing(self) -> bool:
         """List the bucket if that is due. After UnavailableError, no sweep is complete.
 

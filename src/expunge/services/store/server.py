@@ -53,7 +53,7 @@ from expunge.services.store.write_behind import WriteBehind
 from expunge.services.sums.protocol import ClusterLayout, GetClusterLayout
 from expunge.services.worker.relay import WorkerRelay, watch_relay_tokens
 from expunge.storage.archive.location import create_claim
-from expunge.storage.bucket.objects import Bucket
+from expunge.storage.bucket.objects import SAFETY_CHECK_INTERVAL_SECONDS, Bucket
 from expunge.storage.objects.backends import open_bucket, open_object_store, open_prefix_claim
 from expunge.storage.objects.files import get_objects_directory
 from expunge.storage.objects.inventory import RecoverBatches, RecoveredBatches, find_last_attempt_id
@@ -229,6 +229,7 @@ class Store:
         verifier = BucketVerifier(directory, self._references, self._objects, self._repairer)
         for step in (verifier.verify_keys, self._repairer.check_index_and_peers):
             tasks.create_task(repeat_forever(step, self._options.repair_interval_seconds))
+        tasks.create_task(repeat_forever(directory.check_rules, SAFETY_CHECK_INTERVAL_SECONDS))
         scrub = functools.partial(scrub_bucket, self._settings.node.name, self._references, self._objects)
         tasks.create_task(repeat_forever(scrub, self._options.scrub_pause_seconds))
         copy_interval_seconds = max(self._options.repair_interval_seconds, self._options.write_delay_seconds / 2)

@@ -43,6 +43,9 @@ class RelayClient:
         self._last_answering_node: NodeConfig | None = None
         self._call_count = 0
 
+    def list_nodes(self) -> list[NodeConfig]:
+        return list(self._nodes.values())
+
     def set_nodes(self, nodes: Sequence[NodeConfig]) -> None:
         self._nodes = {node.name: node for node in nodes} or self._nodes
 

@@ -35,8 +35,8 @@ from expunge.transport.rpc import RpcPool
 logger = logging.getLogger(__name__)
 
 REFRESH_INTERVAL_SECONDS = 1
-# Enrolls with the given token.
-FetchEnrollment = Callable[[str], Awaitable[Enrollment]]
+# Enrolls with the given token, gateway URLs and `ca_file`.
+FetchEnrollment = Callable[[str, list[str], str], Awaitable[Enrollment]]
 
 
 class WorkerServices:
@@ -85,7 +85,7 @@ class WorkerServices:
         async with asyncio.TaskGroup() as tasks:
             refresh = tasks.create_task(follow_token_rotations())
             downloads = tasks.create_task(self._follow_nodes(settings, relay))
-            renewals = tasks.create_task(self._renew_certificates(settings))
+            renewals = tasks.create_task(self._renew_certificates(settings, relay))
             await predictor.serve(stop)
             renewals.cancel()
             refresh.cancel()
@@ -105,15 +105,17 @@ class WorkerServices:
                 downloader = BaseDownloader(get_base_store(settings.node_directory), pool)
                 await downloader.follow_nodes(settings.config.cluster.nodes)
 
-    async def _renew_certificates(self, settings: ProcessSettings) -> None:
+    async def _renew_certificates(self, settings: ProcessSettings, relay: RelayClient) -> None:
         """A certificate is valid only as long as the token that obtained it. One predictor renews it for all."""
         if (tls := settings.config.cluster.tls) is None or settings.process_index != 0:
             return
         enrolled_token = None
         while True:
             if (token := self._token.get_value()) != enrolled_token:
+                # The gateways and the authorities of the worker's start may have changed.
+                urls = [settings.config.cluster.get_url(node, "gateway") for node in relay.list_nodes()]
                 try:
-                    if (enrollment := await self._fetch_enrollment(token)).has_token_authority:
+                    if (enrollment := await self._fetch_enrollment(token, urls, tls.ca_file)).has_token_authority:
                         write_predictor_credentials(tls.certificate_file, enrollment)
                         enrolled_token = token
                 except (ExpungeError, OSError) as error:

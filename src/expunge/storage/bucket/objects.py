@@ -159,6 +159,13 @@ class Bucket:
         await delete_keys(self._get_store(), keys, is_verified=True)
         self._unconfirmed_keys.difference_update(keys)
 
+    async def check_rules(self) -> None:
+        """Raise UnavailableError if a rule copies or expires the objects. This writes nothing."""
+        if time.monotonic() >= self._rule_check_time + RULE_CHECK_INTERVAL_SECONDS:
+            await self._check_rules()
+        if self._rule_error:
+            raise UnavailableError(self._rule_error)
+
     async def _check_safety(self) -> None:
         async with self._safety_check_lock:
             if time.monotonic() >= self._safety_check_time + SAFETY_CHECK_INTERVAL_SECONDS:
