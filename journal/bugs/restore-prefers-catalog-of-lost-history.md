@@ -29,7 +29,8 @@ Always preferring the metadata was rejected: after a rollback without an archive
 
 ## Cost
 
-The lost history still wins if the new cluster has created no ensemble or has lost its metadata too, or if the lost one had created one after a restore, because ids also contain the epoch.
+The lost history still wins if the new cluster has lost its metadata too. It also wins if that has changed no ensemble, as a run confirmed, but its promotion is then the last that anybody made.
+A lost history that was restored once has higher ids. It loses nevertheless, by the time of the last change, and the test has that case.
 The report names the change of the promoted ensemble.
 
 ## Tests
