@@ -189,8 +189,9 @@ class ServingConfig(Section, frozen=True):
     # A label is 1 from this score up, unless its ensemble has a threshold for it. The leader's value is part of the
     # version.
     threshold: Share = 0.5
-    # The longest that a dead predictor delays an acknowledgment, and that one answers without reaching the quorum. With
-    # 5% more, it must fit in `deadline_seconds` less the margin for a failover, which is a quarter of that or 60 s.
+    # The longest that a predictor without a long lease answers without reaching the quorum. A dead one delays an
+    # acknowledgment by up to 5% more, which must fit in `deadline_seconds` less the margin for a failover: a quarter of
+    # that, or 60 s.
     lease_seconds: Annotated[float, Meta(ge=0.5, le=60)] = 5
     # The number of predictor processes on each node.
     processes_per_node: Annotated[int, Meta(ge=1, le=256)] = 1
