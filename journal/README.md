@@ -250,28 +250,26 @@ before the split into subpackages.
 - [The last sum of a wave](decisions/last-sum.md)
 - [Fewer iterations outside waves](decisions/routine-iterations.md)
 - [Which cases may stop predictions](decisions/prediction-stops.md)
+- [What became of the admitted limits of 0.8.0](decisions/admitted-limits-of-0.8.0.md)
 
 ## Open bugs
 
-- [One input can restart a plug-in on every predictor](bugs/serving-fatal-input-restarts-plug-in.md)
-- [A plug-in's undeclared file changes, and one version gives two scores](bugs/plug-in-undeclared-file-changes-scores.md)
-- [One new machine beside an unmounted archive founds its cluster again](bugs/new-machine-misses-unmounted-archive.md)
-- [A running leader does not notice another writer in its archive](bugs/leader-misses-second-archive-writer.md)
-- [The health raises four false alarms](bugs/health-raises-false-alarms.md)
-- [Ledgers that cannot write are `healthy`](bugs/health-misses-unwritable-ledger.md)
-- [A cut link between two followers is `healthy`, and the leader's node may stop](bugs/health-misses-link-between-followers.md)
-- [gRPC clients never repeat a refusal, and some statuses mislead clients](bugs/grpc-refusals-are-not-retried.md)
-- [Concurrent exports deadlock a gateway, and abandoned receipts stall it](bugs/gateway-exports-deadlock-executor.md)
-- [The correction of a record that is numbered 0 is refused](bugs/ingest-refuses-correction-of-record-0.md)
-- [Predictions stop if grantors restart while no leader can commit](bugs/serving-restarted-grantors.md)
-- [A slow prediction request gets 503 under frequent erasures](bugs/serving-slow-request-fails-under-erasures.md)
-- [A third copy that is still being written makes the health `degraded`](bugs/status-copy-in-flight-degrades.md)
-- [Without a leader, a restarted predictor waits if the metadata store lacks the active version](bugs/serving-store-lacks-active-version.md)
-- [A restore revives erased users while `archive_pointer_missing` lasts](bugs/restore-misses-archive-without-pointer.md)
+- [A backup from before a retrain identifies the erased user](bugs/backup-identifies-untrained-erasure.md)
 - [A dead letter keeps its user's data after the erasure](bugs/dead-letters-keep-erased-data.md)
 - [Erased users outlast `--keep-days` while backups fail](bugs/failing-backups-keep-erased-users.md)
-- [A backup from before a retrain identifies the erased user](bugs/backup-identifies-untrained-erasure.md)
+- [A frozen leader commits to a metadata store that was rolled back to its last commit](bugs/frozen-leader-misses-rollback.md)
+- [On Kubernetes, a plug-in that exhausts the memory limit kills its whole node](bugs/helm-plug-in-memory-kills-node.md)
+- [The correction of a record that is numbered 0 is refused](bugs/ingest-refuses-correction-of-record-0.md)
+- [On a Python without `lzma`, three large ensembles end every leader](bugs/leader-needs-lzma.md)
+- [One new machine beside an unmounted archive founds its cluster again](bugs/new-machine-misses-unmounted-archive.md)
+- [Behind nginx, a long request whose second gateway freezes too waits for an hour](bugs/nginx-second-freeze-holds-request.md)
+- [A plug-in's undeclared file changes, and one version gives two scores](bugs/plug-in-undeclared-file-changes-scores.md)
 - [A restore revives erased users while `archive_pointer_missing` lasts](bugs/restore-misses-archive-without-pointer.md)
+- [One input can restart a plug-in on every predictor](bugs/serving-fatal-input-restarts-plug-in.md)
+- [Predictions stop if grantors restart while no leader can commit](bugs/serving-restarted-grantors.md)
+- [A slow prediction request gets 503 under frequent erasures](bugs/serving-slow-request-fails-under-erasures.md)
+- [On a slow link, models and new writes leave repair too little](bugs/store-slow-link-starves-repair.md)
+- [One slow link delays the whole sums of every node](bugs/sums-wait-for-slow-link.md)
 
 ## Stated limits
 
@@ -908,7 +906,6 @@ No program can decide these cases. Each entry has the argument.
 - [A test counted a ping that followed a handshake's timeout](bugs/tests-ping-after-handshake-timeout.md)
 - [On a slow link, a replaced node's trainers delay its readiness](bugs/store-trainers-delay-catch-up.md)
 - [Under ingest, repairs and purges fall minutes behind after a fault](bugs/store-ingest-starves-repair-and-sweeps.md)
-- [On a slow link, models and new writes leave repair too little](bugs/store-slow-link-starves-repair.md)
 - [After a crash of 48 nodes, predictions return only after 52 s](bugs/serving-cold-start-takes-a-minute.md)
 - [A predictor logs "an erasure is at its deadline" at a plain start](bugs/serving-start-logs-a-deadline.md)
 - [One worker's bad link holds back erasures, and drops healthy shards](bugs/serving-workers-outvote-nodes.md)
@@ -916,18 +913,13 @@ No program can decide these cases. Each entry has the argument.
 - [Repeated pauses during an outage of the archive shorten leases](bugs/serving-pauses-in-outage.md)
 - [Without a leader, a restarted predictor waits if the metadata store lacks the active version](bugs/serving-store-lacks-active-version.md)
 - [A deposed leader crashes on its successor's batch](bugs/deposed-leader-crashes-on-batch.md)
-- [A frozen leader commits to a metadata store that was rolled back to its last commit](bugs/frozen-leader-misses-rollback.md)
 - [A library's exception in a group or in the scan of the ids ends the gateway](bugs/gateway-exits-on-library-exception.md)
-- [On Kubernetes, a plug-in that exhausts the memory limit kills its whole node](bugs/helm-plug-in-memory-kills-node.md)
 - [A pod closes its ports before the Service has removed it](bugs/helm-pod-stops-before-its-endpoint.md)
 - [The consumer's lag omits messages behind an open transaction, or in a new partition](bugs/kafka-lag-misses-hidden-messages.md)
-- [On a Python without `lzma`, three large ensembles end every leader](bugs/leader-needs-lzma.md)
 - [Ingests during a large wave hold the ledger's event loop](bugs/ledger-selections-delay-writes.md)
-- [Behind nginx, a long request whose second gateway freezes too waits for an hour](bugs/nginx-second-freeze-holds-request.md)
 - [A body in small chunks takes nginx quadratic time](bugs/nginx-small-chunks.md)
 - [A restore's space check omits the backup's models](bugs/restore-space-check-omits-models.md)
 - [A predictor that has skipped the active version cannot decode it](bugs/serving-skipped-version-omits-voters.md)
-- [One slow link delays the whole sums of every node](bugs/sums-wait-for-slow-link.md)
 - [Ledgers that cannot write are `healthy`](bugs/health-misses-unwritable-ledger.md)
 - [A cut link between two followers is `healthy`, and the leader's node may stop](bugs/health-misses-link-between-followers.md)
 - [The health raises four false alarms](bugs/health-raises-false-alarms.md)
@@ -935,7 +927,6 @@ No program can decide these cases. Each entry has the argument.
 - [An outage of the archive is reported as damage, or as a member's missing mount](bugs/health-blames-archive-in-outage.md)
 - [Stores that cannot write are `healthy`](bugs/health-misses-unwritable-store.md)
 - [The health does not name a vacant seat of the quorum](bugs/health-omits-vacant-seat.md)
-- [A restore revives erased users while `archive_pointer_missing` lasts](bugs/restore-misses-archive-without-pointer.md)
 - [A running leader does not notice another writer in its archive](bugs/leader-misses-second-archive-writer.md)
 - [A paused original's late write of several entries stops its replacement's next start](bugs/identity-late-entries-fork-the-archive.md)
 - [An outage of the archive that begins during a replacement leaves two members](bugs/archive-outage-interrupts-replacement.md)
