@@ -19,9 +19,11 @@ Only the pointer leads from the old archive to the new one, and acknowledgments 
 The ledger's record of the archive has the flag `awaits_pointer`, from a move to a new archive until every earlier archive has its pointer, or a start with `--skip-archive-check` has declared it deleted.
 Meanwhile erasures are enforced and retrained, and stay `queued`. An acknowledgment only reads the flag from memory.
 
+A move to a copy of the archive's files sets the flag if the old directory still exists, as a mount point does, or cannot be examined, or is below a configured mount that is missing.
+
 ## What remains
 
-A move to a copy of the archive's files sets no flag. With the old location unmounted, the leader cannot tell that from a renamed directory or a second name of one endpoint, which are safe.
+A move to a copy sets no flag if the old location is a bucket, or a path of which nothing remains. The leader cannot tell that from a renamed directory or a second name of one endpoint, which are safe.
 A first version held the acknowledgments there too. The tests of both safe cases then failed, because they had no acknowledgment until a start with `--skip-archive-check`.
 
 A second attempt held every move except that to a second name, which it proved by finding the new marker under the old name. The test below passed. But erasures then stayed `queued`
@@ -33,9 +35,10 @@ every cluster that has once deleted its old archive.
 
 ## Cost
 
-After a move away from a lost archive, or from a bucket whose keys the new setting lacks, acknowledgments and purges resume only with the restart that has `--skip-archive-check`.
+After a move away from a lost archive, from a directory that was emptied and kept, or from a bucket whose keys the new setting lacks, acknowledgments and purges resume only with the restart that has `--skip-archive-check`.
 
 ## Tests
 
 - `tests/identity/test_other_histories.py::test_no_erasure_is_acknowledged_until_a_restore_from_before_the_move_finds_it`
+- `tests/identity/test_other_histories.py::test_copy_of_an_archive_awaits_the_pointer_unless_the_directory_is_gone`
 - `tests/identity/test_undetected_histories.py::test_no_erasure_is_acknowledged_in_the_copy_of_an_archive_without_a_pointer`, which is expected to fail

@@ -12,6 +12,7 @@ from expunge.formats import EPOCH_SHIFT, LedgerHead
 from expunge.services.controller.archive_client import ArchiveSession
 from expunge.services.controller.archive_monitor import ArchiveMonitor
 from expunge.services.controller.incarnation import claim_archives
+from expunge.storage.archive import used_directories
 from tests.identity.test_starts import start_with_erasure
 from tests.support import identities
 from tests.support.identities import Disks
@@ -71,6 +72,20 @@ async def test_start_on_empty_disks_still_awaits_the_pointer(create_settings, tm
     shutil.rmtree(tmp_path / "archive")
     await (later_disks := Disks(moved.client.settings)).start_cluster()
     assert not (await later_disks.client.read_record()).awaits_pointer
+
+
+@pytest.mark.parametrize("trace", ["mount point", "fstab", None])
+async def test_copy_of_an_archive_awaits_the_pointer_unless_the_directory_is_gone(
+    create_settings, tmp_path, monkeypatch, trace
+):
+    await (original := Disks(create_settings("abc"))).start_cluster()
+    shutil.copytree(tmp_path / "archive", tmp_path / "new")
+    moved = await move_from_unmounted_archive(original, tmp_path)
+    monkeypatch.setattr(used_directories, "FSTAB_PATH", tmp_path / "fstab")
+    (tmp_path / "fstab").write_text(f"server:/export {tmp_path.resolve()} nfs\n" if trace == "fstab" else "")
+    if trace == "mount point":
+        (tmp_path / "archive").mkdir()
+    assert permits_acknowledgments(await open_session(moved)) == (trace is None)
 
 
 async def test_upgrade_after_a_move_without_a_pointer_stops_no_acknowledgment(create_settings, tmp_path):

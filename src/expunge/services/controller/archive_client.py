@@ -38,6 +38,7 @@ from expunge.storage.archive.search import (
     find_marked_archive,
     relocate_record,
 )
+from expunge.storage.archive.used_directories import is_directory_removed
 from expunge.storage.ledger.client import Ledger, decode_entry, get_parent_head
 from expunge.storage.ledger.protocol import LedgerItem, create_item
 from expunge.storage.metadata.commit_log import LeadershipLostError
@@ -202,8 +203,10 @@ class ArchiveClient:
         # Empty disks are judged by this location, so it follows the changes of the quorum.
         await archive.claims.write_claim(create_claim(self.settings, record.incarnation))
         is_marked = previous and previous.marker and await archive.has_marker(previous.marker)
-        # An archive with the previous marker may be the previous one, renamed, so that no pointer can ever be written.
-        is_new_move = previous and previous.marker and not is_marked and not is_same_location(previous, record)
+        is_new_move = previous and previous.marker and not is_same_location(previous, record)
+        if previous and is_new_move and is_marked:
+            # This may be the previous archive under another name, so that no pointer can ever be written.
+            is_new_move = previous.bucket is None and not await is_directory_removed(previous.location)
         # A new marker tells a copy of the bucket at another endpoint from the bucket that it was copied from.
         if previous and previous.location == record.location and not is_same_location(previous, record):
             is_marked = False

@@ -4,6 +4,7 @@ An empty mount point looks like the archive of a new cluster, so after the loss 
 A new machine has no record, but its `/etc/fstab` or its systemd units may show the missing mount.
 """
 
+import asyncio
 import contextlib
 import os
 import re
@@ -18,6 +19,7 @@ from expunge.storage.objects.interface import compute_digest
 FSTAB_PATH = Path("/etc/fstab")
 SYSTEMD_DIRECTORY = Path("/etc/systemd/system")
 MOUNTS_PATH = Path("/proc/self/mounts")
+_STAT_TIMEOUT_SECONDS = 10
 
 
 def get_state_directory() -> Path:
@@ -40,8 +42,23 @@ def has_used_archive_directory(settings: ProcessSettings) -> bool:
 
 def find_missing_mount(settings: ProcessSettings) -> Path | None:
     """Return the deepest mount point at or above the archive's directory, if it is configured and not mounted."""
-    if not isinstance(location := settings.config.cluster.ledger_archive, str):
-        return None
+    location = settings.config.cluster.ledger_archive
+    return _find_missing_mount_point(location) if isinstance(location, str) else None
+
+
+async def is_directory_removed(location: str) -> bool:
+    """Return False if `location` exists, cannot be examined in time, or is below a missing mount."""
+    try:
+        async with asyncio.timeout(_STAT_TIMEOUT_SECONDS):
+            with contextlib.suppress(FileNotFoundError):
+                await asyncio.to_thread(os.stat, location)
+                return False
+            return await asyncio.to_thread(_find_missing_mount_point, location) is None
+    except OSError:  # This includes TimeoutError.
+        return False
+
+
+def _find_missing_mount_point(location: str) -> Path | None:
     try:
         mounted_paths = _read_mount_points(MOUNTS_PATH)
         # The kernel lists resolved paths. Those need no access, which would block on a stalled mount.
