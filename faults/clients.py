@@ -15,7 +15,17 @@ from expunge import AsyncClient, api
 from expunge.config import Config
 from expunge.errors import EnsembleBusyError, ExpungeError
 from expunge.privacy.bodies import ReceiptRequest
-from faults.history import Erasure, ErasureCall, History, IngestCall, PredictCall, ReceiptCall, Record, StatusCall
+from faults.history import (
+    Erasure,
+    ErasureCall,
+    HealthCall,
+    History,
+    IngestCall,
+    PredictCall,
+    ReceiptCall,
+    Record,
+    StatusCall,
+)
 from faults.sender import HttpRequest, Sender
 
 # Short, so that a frozen predictor has recent requests to answer when it resumes.
@@ -23,6 +33,12 @@ PREDICT_TIMEOUT_SECONDS = 2.5
 GATEWAY_TIMEOUT_SECONDS = 12
 LONG_POLL_SECONDS = 5
 RETRY_DELAY_SECONDS = 0.2
+
+
+class _Verdict(msgspec.Struct):
+    health: str = ""
+    problems: list[api.Problem] = []
+    nodes: list[api.NodeStatus] = []
 
 
 class RecordingClients:
@@ -95,8 +111,8 @@ class RecordingClients:
     async def submit_erasure(self, url: str | None, erasure: Erasure, is_asynchronous: bool) -> ErasureCall:
         records = [self._records[index] for index in erasure.record_indexes]
         keys = [{"user_id": record.user_id, "record_id": record.record_id} for record in records]
+        wait = "queued" if is_asynchronous else "acknowledged"
         if url is None:
-            wait = "queued" if is_asynchronous else "acknowledged"
             fields, reply = await _call_sdk(lambda: self.sdk.erase(erasure.user_ids, keys, wait=wait))
             reply = reply and reply.info
         else:
@@ -105,7 +121,7 @@ class RecordingClients:
             fields, reply = await self._call_http(url, "/v1/erasures", api.ErasureInfo, body, headers)
             if reply and (fields["status"] == 202) != (reply.state == "queued" and is_asynchronous):
                 fields |= {"status": 500, "error": f"status {fields['status']} came with the state {reply.state}"}
-        return self._history.add_event(ErasureCall(**fields, number=erasure.number, info=reply))
+        return self._history.add_event(ErasureCall(**fields, number=erasure.number, info=reply, awaited_state=wait))
 
     async def wait_for_state(self, select_url: Callable[[], str], number: int, erasure_id: str, state: str) -> bool:
         """Poll the erasure until it has reached `state`. Return False if it is unknown."""
@@ -133,6 +149,15 @@ class RecordingClients:
         if fields["status"] == 503:
             return msgspec.json.decode(fields["error"], type=api.ErrorBody)
         return None if reply else api.ErrorBody(fields["error"], "no_reply")
+
+    async def record_health(self, url: str) -> None:
+        fields, verdict = await self._call_http(url, "/v1/status", _Verdict)
+        if fields["status"] in (429, 503):
+            verdict = msgspec.json.decode(fields["error"], type=_Verdict)
+        call = self._history.add_event(HealthCall(**fields))
+        if verdict is not None:
+            call.health, call.problems = verdict.health, [f"{item.code}: {item.message}" for item in verdict.problems]
+            call.node_names = [node.name for node in verdict.nodes]
 
     async def get_receipt(self, url: str, request: ReceiptRequest) -> None:
         fields, reply = await self._call_http(url, "/v1/receipts", msgspec.Raw, request)

@@ -114,6 +114,8 @@ class ErasureCall(Call, kw_only=True):
 
     number: int
     info: ErasureInfo | None = None
+    # For a submission, the state that its reply waits for.
+    awaited_state: Literal["queued", "acknowledged"] | None = None
 
 
 class ReceiptCall(Call, kw_only=True):
@@ -128,6 +130,15 @@ class StatusCall(Call, kw_only=True):
     # By shard index; None for a shard that does not vote.
     model_digests: list[str | None] = []
     ensemble: str = DEFAULT_ENSEMBLE_NAME
+
+
+class HealthCall(Call, kw_only=True):
+    """A gateway's verdict, which a 503 has too. `health` is empty without a reply."""
+
+    health: str = ""
+    # "code: message" of each problem.
+    problems: list[str] = []
+    node_names: list[str] = []
 
 
 class Export(Event):
@@ -235,6 +246,7 @@ AnyEvent = (
     | ErasureCall
     | ReceiptCall
     | StatusCall
+    | HealthCall
     | Export
     | RecordListing
     | DiskSearch

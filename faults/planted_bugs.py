@@ -90,6 +90,13 @@ def _hold_shared_lock(function: Function) -> Function:
     return call_with_lock
 
 
+def _report_degraded_as(health: str) -> Callable[[Function], Function]:
+    def wrap_function(compute_health: Function) -> Function:
+        return lambda problems: health if (result := compute_health(problems)) == "degraded" else result
+
+    return wrap_function
+
+
 PLANTED_BUGS = {
     "lost_archive": PlantedBug("P1", "storage.ledger.client:Ledger.put_erasures", _skip_write, "archived_erasure"),
     "fence_keeps_voter": PlantedBug(
@@ -124,4 +131,10 @@ PLANTED_BUGS = {
         "P8", "services.store.buffer_pool:Buffer.clear", _do_nothing, "archived_erasure", ("--shipped-defaults",)
     ),
     "unswept_buffers": PlantedBug("P8", "services.store.directory:ObjectDirectory._release_buffers", _skip_write),
+    "healthy_despite_failures": PlantedBug(
+        "health", "control.status.health:compute_health", _report_degraded_as("healthy"), "frozen_predictor"
+    ),
+    "down_despite_successes": PlantedBug(
+        "health", "control.status.health:compute_health", _report_degraded_as("down"), "frozen_predictor"
+    ),
 }

@@ -1,10 +1,12 @@
 """Scripted event orders for the first erasure of a run. Random faults produce each of them only by chance."""
 
 import asyncio
+import math
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import AbstractAsyncContextManager
 from typing import NamedTuple
 
+from faults.checks.health import HealthEvidence
 from faults.cluster import Cluster, Node
 from faults.history import PredictCall
 from faults.injection import drop_packets, freeze_processes, isolate_from_peers, match_source
@@ -84,6 +86,23 @@ async def erase_wave_after_corrections(cluster: Cluster, erasure: ScriptedErasur
         await erasure.retrain_corrected_wave(user_count, lambda: freeze_processes(worker_processes))
 
 
+async def send_requests_with_frozen_predictor(cluster: Cluster, erasure: ScriptedErasure) -> None:
+    """One node fails its predictions until that rules out `healthy`, and then the other requests rule out `down`."""
+
+    def has_evidence() -> bool:
+        evidence = HealthEvidence(erasure.history, cluster.config)
+        detection_time = min((item.replies[0].sent_at for item in evidence.list_failure_periods()), default=math.inf)
+        return any(item.start_time >= detection_time for item in evidence.list_success_periods())
+
+    await erasure.submit_request()
+    await erasure.wait_for_state("acknowledged")
+    async with freeze_processes(cluster.nodes[-1].list_processes("predictor")), asyncio.TaskGroup() as tasks:
+        requests = tasks.create_task(erasure.repeat_requests())
+        while not has_evidence():
+            await asyncio.sleep(1)
+        requests.cancel()
+
+
 class Scenario(NamedTuple):
     run: Callable[[Cluster, ScriptedErasure], Awaitable[None]]
     min_node_count: int = 1
@@ -98,6 +117,7 @@ class Scenario(NamedTuple):
 SCENARIOS = {
     "second_layout": Scenario(predict_from_second_layout, has_ensembles=True),
     "frozen_trainers": Scenario(predict_before_retraining),
+    "frozen_predictor": Scenario(send_requests_with_frozen_predictor, min_node_count=3),
     "archived_erasure": Scenario(query_archived_erasure),
     "unreachable_leader": Scenario(erase_with_unreachable_leader, min_node_count=3, needs_namespaces=True),
     "corrected_wave": Scenario(

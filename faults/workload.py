@@ -43,6 +43,7 @@ _MAX_PENDING_ERASURES = 150
 _MAX_PENDING_INGESTS = 30
 _MAX_PENDING_PREDICTIONS = 1000
 _MAX_PENDING_RECEIPTS = 30
+_HEALTH_INTERVAL_SECONDS = 1
 # With these, a cluster waits for an operator.
 _REFUSAL_CODES = {error_type.code for error_type in (RolledBackError, *RolledBackError.__subclasses__())}
 
@@ -114,6 +115,8 @@ class Workload:
                 try:
                     await self.wait_for("the initial records", self._load_records(self._initial_records))
                     self._history.add_event(PublicKey(pem=(await self.clients.sdk.get_receipt_key()).public_key_pem))
+                    for url in self.clients.gateway_urls:
+                        self._start_task("health", self._poll_health(url))
                     await self.wait_for("the first erasure", self._erase_trained_user(script))
                     self._start_schedules()
                     await inject_faults()
@@ -229,7 +232,7 @@ class Workload:
         erasure = self._create_erasure([user_id], [])
         if script:
             indexes = self._list_target_indexes(erasure)
-            await script(ScriptedErasure(self.clients, erasure, indexes, self._retrain_corrected_wave))
+            await script(ScriptedErasure(self.clients, self._history, erasure, indexes, self._retrain_corrected_wave))
         await self._follow_erasure(erasure)
 
     async def _retrain_corrected_wave(self, user_count: int, freeze_trainers: ContextFactory) -> None:
@@ -309,6 +312,11 @@ class Workload:
         status = await self.clients.get_status(self._select_gateway())
         self._last_status = status or self._last_status
         return status
+
+    async def _poll_health(self, url: str) -> None:
+        while True:
+            await self.clients.record_health(url)
+            await asyncio.sleep(_HEALTH_INTERVAL_SECONDS)
 
     # Receipts
 

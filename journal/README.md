@@ -251,6 +251,7 @@ before the split into subpackages.
 - [Fewer iterations outside waves](decisions/routine-iterations.md)
 - [Which cases may stop predictions](decisions/prediction-stops.md)
 - [What became of the admitted limits of 0.8.0](decisions/admitted-limits-of-0.8.0.md)
+- [The fault harness checks the health against the requests](decisions/fault-harness-checks-health.md)
 
 ## Open bugs
 

@@ -8,6 +8,7 @@ from faults.checks.calls import check_ingest_calls, check_listings, check_replie
 from faults.checks.disks import check_disks
 from faults.checks.erasures import check_erasures
 from faults.checks.facts import Facts, Violation
+from faults.checks.health import check_health
 from faults.checks.predictions import check_availability, check_canaries, check_version_order
 from faults.checks.receipts import check_receipts
 from faults.checks.versions import check_versions
@@ -23,6 +24,7 @@ _CHECKS = (
     check_availability,
     check_each_predictor,
     check_shadow_voters,
+    check_health,
     check_versions,
     check_receipts,  # It uses the models that check_versions has trained.
     check_disks,

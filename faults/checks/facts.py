@@ -34,7 +34,7 @@ CLOCK_TOLERANCE_SECONDS = 0.1
 
 class Violation(NamedTuple):
     # P1 to P8; "receipt" for a false statement in one; "API" for a reply that the interface excludes; "control" if a
-    # check lacks its evidence.
+    # check lacks its evidence; "health" for a verdict that the requests contradict.
     promise: str
     message: str
 
