@@ -109,8 +109,8 @@ def run_campaign(
         majority_vote is excluded, because one canary does not change its score.
         count_weighted runs the model subword, and the others run logistic.
     kinds
-        The kinds of faults to draw from, or the groups default, operator, damage, slow, stall, agent, directed and
-        recovery.
+        The kinds of faults to draw from, or the groups default, operator, damage, slow, stall, agent, directed,
+        recovery and purge.
     scenario
         A name from scenarios.py. It scripts the first erasure, and may change the lease and the cluster's size.
     planted_bug

@@ -27,6 +27,7 @@ from faults.injection import FAULT_KINDS, FaultMissedError, Target
 from faults.namespaces import DISK_BYTES
 from faults.operator_actions import OPERATOR_KINDS
 from faults.operator_mistakes import MISTAKE_KINDS
+from faults.purge_faults import PURGE_KINDS
 from faults.queue_limits import QUEUE_LIMIT_KINDS
 from faults.quorum_faults import QUORUM_KINDS
 from faults.records import ID_BLOCK_SIZE
@@ -55,9 +56,10 @@ KIND_GROUPS = {
     "agent": AGENT_KINDS,
     "directed": DIRECTED_KINDS,
     "recovery": RECOVERY_KINDS,
+    "purge": PURGE_KINDS,
 }
 ALL_KINDS = {name: kind for group in KIND_GROUPS.values() for name, kind in group.items()}
-_DEALT_KINDS = OPERATOR_KINDS | ARCHIVE_KINDS | DIRECTED_KINDS | RECOVERY_KINDS
+_DEALT_KINDS = OPERATOR_KINDS | ARCHIVE_KINDS | DIRECTED_KINDS | RECOVERY_KINDS | PURGE_KINDS
 ORDINARY_KINDS = {name: kind for name, kind in ALL_KINDS.items() if name not in _DEALT_KINDS}
 # A directed fault has up to this many steps, each of which gets the recovery timeout.
 _DIRECTED_STEP_COUNT = 3

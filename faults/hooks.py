@@ -54,6 +54,14 @@ CRASH_POINTS = {
     "model_swap": CrashPoint("control.quorum.lease:Lease.apply_version"),
     "lease_renewal": CrashPoint("control.quorum.lease:Lease.record_reply"),
 }
+# The steps of a purge in place, in order. A drawn crash point is never one of these.
+PURGE_CRASH_POINTS = {
+    "base_link": CrashPoint("services.store.overlay_files:_link_base"),
+    "overlay_write": CrashPoint("services.store.overlay_files:replace_files"),
+    "page_log_write": CrashPoint("services.store.page_log:write_durably"),
+    "base_clearing": CrashPoint("services.store.overlay_files:_clear_base"),
+    "page_log_replay": CrashPoint("services.store.page_log:replay_page_log"),
+}
 CRASH_SIGNALS = {"kill": signal.SIGKILL, "freeze": signal.SIGSTOP}
 
 
@@ -147,7 +155,7 @@ class _WrappingFinder(importlib.abc.MetaPathFinder):
 
 
 def _add_service_hooks(finder: _WrappingFinder) -> None:
-    for name, point in CRASH_POINTS.items():
+    for name, point in (CRASH_POINTS | PURGE_CRASH_POINTS).items():
         path = os.path.join(os.environ[CRASH_DIRECTORY_VARIABLE], name)
         finder.add_wrapper(point.target, functools.partial(_add_crash_point, path, point))
     if not os.environ.get(DEFAULT_WRITE_DELAY_VARIABLE):

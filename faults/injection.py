@@ -133,16 +133,20 @@ async def cut_power(is_whole_cluster: bool, target: Target) -> AsyncIterator[str
     target.cluster.start_nodes(nodes)
 
 
-@asynccontextmanager
-async def trigger_crash_point(action: str, target: Target) -> AsyncIterator[str]:
+def trigger_crash_point(action: str, target: Target) -> AbstractAsyncContextManager[str]:
     """Kill or freeze the first process, on any node, that reaches one side of a write, commit or swap."""
     name = f"{target.generator.choice(list(CRASH_POINTS))}-{target.generator.choice(['before', 'after'])}"
+    return crash_at_point(name, action, target, _CRASH_POINT_TIMEOUT_SECONDS)
+
+
+@asynccontextmanager
+async def crash_at_point(name: str, action: str, target: Target, timeout_seconds: float) -> AsyncIterator[str]:
     directory = target.cluster.crash_directory
     if any(directory.glob(f"{name}*")):
         raise FaultMissedError
     (directory / "next").write_text(action)
     (directory / "next").rename(directory / name)
-    deadline = time.monotonic() + _CRASH_POINT_TIMEOUT_SECONDS
+    deadline = time.monotonic() + timeout_seconds
     while (directory / name).exists() and time.monotonic() < deadline:
         await asyncio.sleep(0.02)
     (directory / name).unlink(missing_ok=True)

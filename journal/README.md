@@ -252,6 +252,7 @@ before the split into subpackages.
 - [Which cases may stop predictions](decisions/prediction-stops.md)
 - [What became of the admitted limits of 0.8.0](decisions/admitted-limits-of-0.8.0.md)
 - [The fault harness checks the health against the requests](decisions/fault-harness-checks-health.md)
+- [Four checks that CI lacked, and three tests that had become looser](decisions/checks-missing-from-ci.md)
 
 ## Open bugs
 

@@ -9,7 +9,7 @@ from typing import Annotated
 from cyclopts import App, Parameter
 
 from faults.replay.checking import Checker, select_successes
-from faults.replay.events import Event, read_events
+from faults.replay.events import WORKER_NAME, Event, read_events
 from faults.replay.recording import Options, record_history
 
 app = App(name="faults.replay", help="Record a history under TLS, and check it by training each voter again.")
@@ -40,6 +40,12 @@ def _get_last_prediction(events: Events) -> Event:
 def _replay_first_prediction(events: Events) -> None:
     times = {key: _get_last_prediction(events)[key] for key in ("start", "end")}
     events["prediction"].append(next(item for item in select_successes(events["prediction"]) if item["node"]) | times)
+
+
+def _fail_cut_off_worker(events: Events) -> None:
+    start_time = next(fault["start"] for fault in events["fault"] if not fault["nodes"]) + 10
+    event = next(item for item in events["prediction"] if item["node"] == WORKER_NAME and item["start"] > start_time)
+    event.update(status=503, ensemble=None)
 
 
 def _change_all_scores(events: Events) -> None:
@@ -109,7 +115,10 @@ OPTIONAL_CORRUPTIONS: dict[str, dict[str, Callable[[Events], object]]] = {
         "a restored copy lacks a record": lambda events: events["restored_copy"][0]["texts"].clear(),
         "a restored copy has a removed record": _restore_first_records,
     },
-    "worker": {"P6: a stale voter past the deadline": _replay_first_prediction},
+    "worker": {
+        "P4: a prediction failed": _fail_cut_off_worker,
+        "P6: a stale voter past the deadline": _replay_first_prediction,
+    },
 }
 
 

@@ -23,10 +23,13 @@ from expunge.models.base import Weights, pack_texts
 from expunge.models.ensemble import create_ensemble
 from expunge.models.weights import compute_weights_digest
 from expunge.training.audit import train_records
-from faults.replay.events import BACKUP_KEEP_SECONDS, PROBE_TEXTS, WORKER_NAME, Event
+from faults.replay.events import BACKUP_KEEP_SECONDS, LONG_LEASE_SECONDS, PROBE_TEXTS, WORKER_NAME, Event
 
 # A model that lacks more of the earlier ingests is reported as unknown.
 _MAX_CANDIDATE_COUNT = 400
+# The rest covers the age of the last renewal, and the clocks' tolerance. No deadline of the run ends a lease earlier.
+_MIN_LONG_LEASE_FRACTION = 0.8
+_WORKER_CONNECTION_SECONDS = 5
 _FIXED_FIELDS = (
     "received_at",
     "acknowledged_at",
@@ -158,14 +161,24 @@ class Checker:
 
     def _is_failure_excused(self, event: Event) -> bool:
         """A predictor may fail while its own process or node has a fault. The SDK may only if every node has one."""
-        if event["node"] == WORKER_NAME:  # Its availability is not checked.
-            return True
+        if event["node"] == WORKER_NAME:
+            return self._may_worker_lack_lease(event)
         for fault in self.events["fault"]:
             if fault["start"] < event["end"] and event["start"] < fault["end"]:
                 target = fault["fault"].split()[1]
                 is_impaired = target in ("node", "network", "predictor") and event["node"] in fault["nodes"]
                 return target == "cluster" or is_impaired
         return False
+
+    def _may_worker_lack_lease(self, event: Event) -> bool:
+        """Return whether it has just started, or a fault has lasted for most of its long lease."""
+        (worker,) = self.events["worker"]
+        min_fault_seconds = _MIN_LONG_LEASE_FRACTION * LONG_LEASE_SECONDS
+        return event["start"] < worker["end"] + _WORKER_CONNECTION_SECONDS or any(
+            fault["start"] + min_fault_seconds < min(event["end"], fault["end"])
+            and event["start"] < fault["end"] + _WORKER_CONNECTION_SECONDS
+            for fault in self.events["fault"]
+        )
 
     def _compute_superseded_times(self, times: np.ndarray) -> np.ndarray:
         """Return, for each record, the earliest of the `times` of its higher revisions."""

@@ -9,6 +9,7 @@ from typing import Any
 Event = dict[str, Any]
 HISTORY_FILE_NAME = "history.jsonl"
 BACKUP_KEEP_SECONDS = 90
+LONG_LEASE_SECONDS, DEADLINE_SECONDS = 25, 40
 WORKER_NAME = "worker"
 PROBE_TEXTS = ["word1 word2 word3", "word7 word11 word20 word33 word41 word5", "word9", "free money now"]
 

@@ -4,11 +4,10 @@ import asyncio
 import ssl
 
 from faults.replay.clients import Clients
-from faults.replay.events import PROBE_TEXTS, WORKER_NAME, EventLog
+from faults.replay.events import DEADLINE_SECONDS, PROBE_TEXTS, WORKER_NAME, EventLog
 from tests.support.machines import MachineCluster, create_group_command
 from tests.support.workers import run_worker
 
-LONG_LEASE_SECONDS, DEADLINE_SECONDS = 25, 40
 # The user group by which a packet filter selects the worker's sockets.
 WORKER_GROUP_ID = 59_999
 _COMMAND = (*create_group_command(WORKER_GROUP_ID), "worker", "--json")

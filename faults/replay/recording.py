@@ -31,10 +31,10 @@ from faults.namespaces import enter_private_namespaces
 from faults.next_build import create_next_build
 from faults.replay.bucket_backups import BucketBackups
 from faults.replay.clients import FIRST_MAX_AGE_DAYS, SECOND_MAX_AGE_DAYS, Clients
-from faults.replay.events import EventLog
+from faults.replay.events import DEADLINE_SECONDS, LONG_LEASE_SECONDS, EventLog
 from faults.replay.feed_readers import read_feeds
 from faults.replay.grpc_clients import GrpcClient
-from faults.replay.long_lease import DEADLINE_SECONDS, LONG_LEASE_SECONDS, WORKER_GROUP_ID, run_long_lease_worker
+from faults.replay.long_lease import WORKER_GROUP_ID, run_long_lease_worker
 from tests.support.garage import Garage, run_garage
 from tests.support.machines import MachineCluster
 

@@ -27,8 +27,8 @@ The first finding came from reading the earlier fix, which had changed only one 
 for 20 s. A quorum of those two would lose the erasure. Meanwhile a client asks the returned gateway for purged users. In eight returns of seeds 11003 and 11109, five of them in that order, nothing was lost or exported, and each disk was clean once its node was ready.
 Until its sweep, such a volume does hold purged records, as the manual says.
 
-**Purges in place.** The harness has no crash point within one. [A patch](../experiments/purge_crash_points.diff) replaces its points with six steps of the overlays, and cuts the power of that node or of all while the store is frozen there.
-It is not merged, because new points change the faults that the tests' seeds draw.
+**Purges in place.** The harness had no crash point within one. A patch replaced its points with six steps of the overlays, and cut the power of that node or of all while the store is frozen there.
+New points would change the faults that the tests' seeds draw, so it became [a group of its own](checks-missing-from-ci.md).
 
 ## Histories on five shared cores
 

@@ -165,7 +165,10 @@ def test_corrupt_batch_of_any_size_takes_few_fetches(monkeypatch, offsets):
     unreadable = sources.pop(offsets.start)
     assert (unreadable.offset, unreadable.message_count) == (offsets.start, len(offsets))
     assert sources == [offset for offset in range(10_000) if offset not in offsets]
-    assert consumer.seek_count <= 17
+    # An intact partition takes one seek too, for its second fetch.
+    read_sources(monkeypatch, intact_consumer := ScriptedConsumer())
+    assert intact_consumer.seek_count == 1
+    assert consumer.seek_count - intact_consumer.seek_count <= 16
 
 
 def test_flipped_bit_in_the_offset_of_a_batch_skips_no_message(monkeypatch):

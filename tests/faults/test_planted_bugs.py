@@ -7,14 +7,16 @@ from pathlib import Path
 
 import pytest
 
-from faults.hooks import CRASH_DIRECTORY_VARIABLE, CRASH_POINTS, PLANTED_BUG_VARIABLE, find_target
+from faults.hooks import CRASH_DIRECTORY_VARIABLE, CRASH_POINTS, PLANTED_BUG_VARIABLE, PURGE_CRASH_POINTS, find_target
 from faults.namespaces import can_create_namespaces
 from faults.planted_bugs import PLANTED_BUGS
 from faults.scenarios import SCENARIOS
 from tests.support.fault_runs import REPOSITORY_DIRECTORY, run_harness
 
 
-@pytest.mark.parametrize("target", sorted({item.target for item in (CRASH_POINTS | PLANTED_BUGS).values()}))
+@pytest.mark.parametrize(
+    "target", sorted({item.target for item in (CRASH_POINTS | PURGE_CRASH_POINTS | PLANTED_BUGS).values()})
+)
 def test_wrapped_function_exists(target: str) -> None:
     owner, name = find_target(target)
     assert callable(getattr(owner, name))

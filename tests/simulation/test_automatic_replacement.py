@@ -57,7 +57,7 @@ class World:
         self.machines = {
             node.name: Machine(node, f"disk-{node.name}", last_poll_time=self.driver.now) for node in nodes
         }
-        self.replaced_disk_ids, self.declared_disk_ids = set(), set()
+        self.replaced_disk_ids, self.declared_disk_ids, self.removed_names = set(), set(), set()
         self.owner_names, self.repair_end_time = frozenset(self.machines), 0.0
         self.contact_times = dict.fromkeys(nodes, self.driver.now)
         self.replace_leader()
@@ -97,6 +97,7 @@ class World:
             self.replaced_disk_ids.add(machine.disk_id)
             if kind == "name":
                 self.driver.run_iteration(RemoveNode(machine.node.name))  # The platform's termination hook.
+                self.removed_names.add(machine.node.name)
 
     def run_second(self) -> None:
         self.driver.now += 1
@@ -149,9 +150,10 @@ class World:
             self.quorum = self.planner.plan_change(old, nodes, storage_nodes, running_nodes, now, removed_names)
             if (change := self.quorum.change) and change.action == "remove":
                 is_destroyed = all(item.node != change.node for item in self.machines.values())
-                is_superseded = change.node.name in (*removed_names, *(node.name for node in nodes))
+                is_superseded = change.node.name in (*self.removed_names, *(node.name for node in nodes))
+                is_overdue = now - self.contact_times[change.node] >= TIMEOUT_SECONDS
                 assert old.vacancy is None
-                assert (is_destroyed and is_superseded) or now - self.contact_times[change.node] >= TIMEOUT_SECONDS
+                assert (is_destroyed and is_superseded) or is_overdue, "a member was removed before the timeout"
         elif (reverted := self.planner.plan_reversal(old, now)) != old:
             self.quorum = reverted
             self.counters["reversal"] += 1
@@ -204,6 +206,13 @@ def run_worlds(seeds: range) -> Counter:
 
 def test_dead_members_and_replaced_volumes_need_no_operator_and_unreachable_nodes_stay():
     assert run_worlds(range(60)).keys() >= {"add", "remove", "reversal", "declaration"}
+
+
+def test_simulation_detects_the_early_removal_of_a_member_that_is_only_silent(monkeypatch):
+    initialize = ReplacementPlanner.__init__
+    monkeypatch.setattr(ReplacementPlanner, "__init__", lambda planner, seconds: initialize(planner, seconds / 2))
+    with pytest.raises(AssertionError, match="before the timeout"):
+        run_worlds(range(60))
 
 
 def test_simulation_detects_a_declaration_before_the_repair(monkeypatch):

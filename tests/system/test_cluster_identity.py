@@ -2,6 +2,7 @@
 
 import shutil
 import subprocess
+import time
 from contextlib import ExitStack, closing, suppress
 
 import pytest
@@ -345,11 +346,13 @@ def test_snapshot_at_another_path_waits_for_its_default_archive(start_cluster, t
         snapshot.stop()
         archive_directory = tmp_path / "unmounted" / TEMPORARY_ARCHIVE_NAME
         replace_directory(snapshot.data_directory / TEMPORARY_ARCHIVE_NAME, archive_directory)
+        start_time = time.monotonic()
         snapshot.start("--moved")
         # The client's default timeout, plus the allowance for pauses that a move waits for.
         description, timeout_seconds = snapshot.read_description(), DEFAULT_TIMEOUT_SECONDS + ALLOWED_UNCHECKED_SECONDS
         with Client(description.gateway_urls, description.token, timeout_seconds=timeout_seconds) as client:
             assert client.ingest([create_canary("u1")]).suppressed == 1
+        assert time.monotonic() - start_time > ALLOWED_UNCHECKED_SECONDS
         assert "recovery_unaccepted" in list_problem_codes(snapshot)
 
 

@@ -11,7 +11,7 @@ from expunge.config import Config, ServingConfig
 from expunge.control.scheduler import check_leases
 from expunge.errors import InvalidInputError
 from tests.support.disks import replace_directory
-from tests.support.system import create_config, create_records, send_request
+from tests.support.system import compute_expected_scores, create_config, create_records, send_request
 from tests.support.waiting import WAIT_SECONDS, wait_until
 from tests.support.workers import run_worker
 
@@ -58,6 +58,49 @@ def test_only_a_long_lease_outlasts_a_cut_and_delays_an_acknowledgment(start_clu
         assert time.monotonic() - cut_time > LONG_LEASE_SECONDS - LEASE_SECONDS
         long_worker.signal_group(signal.SIGCONT)
         wait_until(lambda: get_prediction_status(long_url, erasure.first_clean_version) == 200)
+
+
+def test_cut_off_worker_gives_the_right_scores_for_its_whole_lease_and_none_after_it(start_cluster, tmp_path):
+    lease_seconds, records, texts = 12, create_records(60), ["word1 word2"]
+    serving_table = f"[serving]\nlong_lease_seconds = {lease_seconds}\n"
+    cluster = start_cluster(create_config(extra=serving_table), node_count=1)
+    description = cluster.read_description()
+    variables = {"EXPUNGE_GATEWAY_URLS": description.gateway_urls[0], "EXPUNGE_TOKEN": description.worker_token}
+    with (
+        cluster.create_client() as client,
+        run_worker(tmp_path / "worker", variables, "--predictors=1", "--long-lease") as worker,
+    ):
+        url = worker.read_announcement()["predictor_url"]
+        client.ingest(records)
+        # An acknowledgment shows that the archive has the claim, and that the grantors have heard so.
+        client.erase(["unknown"], wait="purged")
+        token_header = {"Expunge-Min-Version": str(client.wait_until_settled(WAIT_SECONDS).version)}
+        expected_scores = compute_expected_scores(records, texts)
+
+        def send_prediction(headers):
+            return send_request(url, "POST", "/v1/predict", description.token, {"texts": texts}, headers=headers)
+
+        def renew_lease():
+            """A request without a token is answered only after a round that started later."""
+            start_time = time.monotonic()
+            return send_prediction({}).status == 200 and start_time
+
+        wait_until(lambda: send_prediction(token_header).status == 200)
+        renewal_time, results = wait_until(renew_lease), []
+        cluster.signal_processes(signal.SIGSTOP)
+        try:
+            wait_until(lambda: send_prediction({}).status == 503)
+            expiry_time = time.monotonic() + lease_seconds
+            while not results or results[-1][0] < expiry_time:
+                results.append((time.monotonic(), send_prediction(token_header), time.monotonic()))
+                time.sleep(0.05)
+        finally:
+            cluster.signal_processes(signal.SIGCONT)
+        for _, reply, end_time in results:
+            if reply.status == 200 or end_time < renewal_time + 0.9 * lease_seconds:
+                assert (reply.status, reply.body.get("scores")) == (200, expected_scores)
+        assert (results[0][1].status, results[-1][1].status) == (200, 503)
+        wait_until(renew_lease)
 
 
 def test_acknowledgment_after_a_rollback_waits_for_a_lease_that_the_snapshot_does_not_know(start_cluster, tmp_path):
