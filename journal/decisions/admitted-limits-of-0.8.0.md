@@ -4,7 +4,7 @@ Model-run readings of 0.8.0 listed every bug and limit that its journal admitted
 This table has the state of each in 0.9.0: first losses, wrong answers and leaks, then crashes, outages and checks.
 
 A **limit** has the argument that no fix is possible. An **open** bug is in [the known issues](../../docs/known-issues.md). **Not examined** means that nobody has reproduced, fixed or excluded it.
-Of the 111 rows, 59 are fixed, 14 open, 21 limits and 15 not examined, and 2 did not happen.
+Of the 111 rows, 63 are fixed, 14 open, 21 limits and 11 not examined, and 2 did not happen.
 
 | Subject | Verdict | Evidence |
 |---|---|---|
@@ -80,7 +80,7 @@ Of the 111 rows, 59 are fixed, 14 open, 21 limits and 15 not examined, and 2 did
 | Every voter fails its audit, and predictions stop | Limit | [An audit cannot tell nondeterminism from an erased record](../bugs/audit-failed-last-voter.md). |
 | One client's failing inputs cost others a 429 | Limit | [A failing input is known only after its call](../bugs/serving-failing-inputs-overload.md), which uses the capacity. |
 | Predictions stopped a lease early in an outage of the bucket, once | Not examined | [The report](packages-and-manual.md) has no script. [Another bug](../bugs/serving-fence-needs-bucket.md) of such outages may explain it. |
-| Predictions failed, a worker had no lease, or nodes were late, in runs on starved CPUs | Not examined | [Short pauses](../bugs/serving-short-pauses-stop-leases.md) are the likely cause, and a campaign with stalls now passes. So did one run of seed 11001, with 36 kills and power losses on three CPUs. [The other seeds](last-promise-check.md) and [the growth](lifecycle-run.md) were not repeated. |
+| Predictions failed, a worker had no lease, or nodes were late, in runs on starved CPUs | Not examined | [Short pauses](../bugs/serving-short-pauses-stop-leases.md) are the likely cause, and a campaign with stalls now passes. So did one run of seed 11001, with 36 kills and power losses on three CPUs. A run of seed 9207 was stopped for lack of time, before its checks. [The other seeds](last-promise-check.md) and [the growth](lifecycle-run.md) were not repeated. |
 | The PEFT example did not answer within 30 s, at a load of 176 | Not examined | [That run](neural-wave.md) was not repeated. |
 | Predictions of over 1 s in the `large` profile | Not examined | In [the eighth run](large-runs.md#the-eighth-run), only drivers whose hosts had stalled saw them. Its slow first attempts were not traced. |
 | A restore passes its space check, and runs out of space | Fixed | [It counts the models](../bugs/restore-space-check-omits-models.md). It stays an estimate, since other programs can take the space. |
@@ -108,10 +108,10 @@ Of the 111 rows, 59 are fixed, 14 open, 21 limits and 15 not examined, and 2 did
 | The harness excused its stalls, and fault tests lost their starvation | Fixed | [Entry](../bugs/harness-excuses-its-stalls.md). |
 | The benchmark allowed a third attempt | Fixed | [Entry](../bugs/benchmark-allows-third-attempt.md). |
 | The benchmarks' client hedges past a silent gateway | Not examined | [It still does](benchmark-harness.md#failing-over-as-the-sdk-does), and reports no unhedged time. |
-| No crash point lies within a purge | Not examined | It is unchanged. |
-| No test floods real gateways | Not examined | It is unchanged. |
-| The replay checker excuses every failed prediction of a worker | Not examined | It is unchanged. |
-| No test sends traffic from the first open port | Not examined | It is unchanged. |
+| No crash point lies within a purge | Fixed | [Entry](checks-missing-from-ci.md). |
+| No test floods real gateways | Fixed | [Entry](checks-missing-from-ci.md). |
+| The replay checker excuses every failed prediction of a worker | Fixed | [Entry](checks-missing-from-ci.md). |
+| No test sends traffic from the first open port | Fixed | [Entry](checks-missing-from-ci.md). |
 | The simulation trusts a predictor's own promise of a version | Does not happen | It also checks each answer, and detects the planted bug `promise_ignored`, in `tests/simulation/planted_lease_bugs.py`. |
 | The fixes of a lost branch | Not examined | [Eight cases were redone](required-archive.md#other-cases-of-the-same-kind). The others are not known even by name. |
 | A test of the SDK's queue saw four requests in place of two, once | Does not happen | A stall of 0.2 s between the test's calls gives exactly that. The later calls rightly have later timeouts, so the race is the test's. |
