@@ -938,3 +938,4 @@ No program can decide these cases. Each entry has the argument.
 - [The receipt of a reset shard says that its model was retrained](bugs/receipts-reset-shard-claims-retraining.md)
 - [An idle cluster never notices a rule that expires its objects](bugs/idle-store-misses-lifecycle-rule.md)
 - [A worker cannot renew its certificate after a change of authority or gateway](bugs/worker-renews-through-stale-address.md)
+- [`quorum resume` reports success two minutes before it takes effect](bugs/quorum-resume-reports-early.md)

@@ -4,12 +4,13 @@ import asyncio
 import contextlib
 import dataclasses
 import shutil
+from types import SimpleNamespace
 
 import msgspec
 import pytest
 
 from expunge.catalog import create_default_catalog
-from expunge.cluster import clean_stops
+from expunge.cluster import clean_stops, quorum_resume
 from expunge.cluster.bucket_confirmation import BucketConfirmer
 from expunge.cluster.clean_stops import CleanStopClient
 from expunge.cluster.credentials import generate_secrets, write_secrets
@@ -18,7 +19,7 @@ from expunge.cluster.etcd.start_counters import ExchangeCounter
 from expunge.cluster.ports import is_listening, reserve_ports
 from expunge.cluster.quorum_synchronizer import QuorumSynchronizer
 from expunge.cluster.supervisor_server import serve_supervisor_port
-from expunge.config import FIRST_QUORUM_GENERATION, Quorum
+from expunge.config import FIRST_QUORUM_GENERATION, NodeConfig, Quorum
 from expunge.errors import UnavailableError
 from expunge.services.ledger.server import run_ledger
 from expunge.services.store.catalog_copy import CatalogWriter
@@ -161,3 +162,23 @@ async def test_declaration_waits_for_the_expiry_if_the_witness_does_not_answer(m
     monkeypatch.setattr(clean_stops, "read_clock", lambda: 1.06 * clean_stops.VALIDITY_SECONDS)
     await start
     assert has_flag or synchronizer.is_disk_declared_current
+
+
+async def test_resume_returns_only_once_a_deferred_declaration_is_in_effect(members, monkeypatch):
+    await members.stop_member()
+    monkeypatch.setattr(quorum_resume, "POLL_INTERVAL_SECONDS", 0)
+    monkeypatch.setattr(clean_stops, "read_clock", lambda: 0)
+    _, synchronizer, client = await members.create_supervisor("b")
+    call_count, waits = 0, []
+
+    async def call_supervisor(host, port, request, timeout_seconds):
+        nonlocal call_count
+        if (call_count := call_count + 1) == 3:
+            assert not synchronizer.is_disk_declared_current
+            monkeypatch.setattr(clean_stops, "read_clock", lambda: 2 * clean_stops.VALIDITY_SECONDS)
+            await client.revoke_last_stop()
+        return await client.declare_disk_current(request)
+
+    await quorum_resume.declare_disks_current(SimpleNamespace(call=call_supervisor), [NodeConfig("b")], waits.append)
+    assert synchronizer.is_disk_declared_current
+    assert waits == [pytest.approx(1.05 * clean_stops.VALIDITY_SECONDS)]

@@ -136,11 +136,14 @@ class CleanStopClient:
             except UnavailableError as error:
                 logger.error("`expunge quorum resume` has failed: %s", error)
 
-    async def declare_disk_current(self, request: DeclareDiskCurrent) -> None:
+    async def declare_disk_current(self, request: DeclareDiskCurrent) -> float | None:
         if self._witness is None:
-            return await self._synchronizer.declare_disk_current(request)
-        self._is_declaration_pending = True
-        return self._log_wait()
+            await self._synchronizer.declare_disk_current(request)
+            return None
+        if not self._is_declaration_pending:
+            self._is_declaration_pending = True
+            self._log_wait()
+        return max(0, self._expiry_time - read_clock())
 
     def _log_wait(self) -> None:
         if self._witness:

@@ -47,8 +47,8 @@ class FindStartId(Request[str], frozen=True):
     node: NodeConfig
 
 
-class DeclareDiskCurrent(Request[None], frozen=True):
-    """Has the effect of `--trust-disk` on a running supervisor."""
+class DeclareDiskCurrent(Request[float | None], frozen=True):
+    """Has the effect of `--trust-disk` on a running supervisor. Return the seconds until then, if that is later."""
 
 
 def read_quorum_file(path: Path) -> QuorumFile | None:

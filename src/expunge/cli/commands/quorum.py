@@ -1,6 +1,7 @@
 """`expunge quorum`."""
 
 import asyncio
+import sys
 from pathlib import Path
 
 from cyclopts import App
@@ -71,7 +72,11 @@ def resume_members(*, data_directory: Path = DEFAULT_DATA_DIRECTORY, json: bool 
     json
         Print the result as JSON.
     """
-    names = asyncio.run(declare_running_disks_current(data_directory))
+
+    def report_wait(seconds: float) -> None:
+        print(f"Waiting up to {seconds:.0f} s, because a member that is down has witnessed a stop.", file=sys.stderr)
+
+    names = asyncio.run(declare_running_disks_current(data_directory, report_wait))
     print_result({"resumed_nodes": names}, f"Declared the disks of {', '.join(names)} current.", json)
 
 
