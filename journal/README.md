@@ -939,3 +939,4 @@ No program can decide these cases. Each entry has the argument.
 - [An idle cluster never notices a rule that expires its objects](bugs/idle-store-misses-lifecycle-rule.md)
 - [A worker cannot renew its certificate after a change of authority or gateway](bugs/worker-renews-through-stale-address.md)
 - [`quorum resume` reports success two minutes before it takes effect](bugs/quorum-resume-reports-early.md)
+- [Three tests depended on the order of events on busy CPUs](bugs/tests-three-races-under-starvation.md)

@@ -198,12 +198,12 @@ static Connection *acquire_connection(Worker *worker, int64_t now) {
     return fallback ? take_idle(fallback) : NULL;
 }
 
-// A further attempt goes to the target that answered last, because several may be unreachable.
+// A further attempt goes to the target that answered last, because several may be unreachable. It waits for a connection.
 static Connection *acquire_failover(Worker *worker, const Target *excluded, int64_t now) {
     Target *best = NULL;
     for (Target *target = worker->targets; target < worker->targets + target_count; target++)
-        if (target != excluded && is_available(target, now) && (!best || target->answered_at > best->answered_at)) best = target;
-    return best ? take_idle(best) : NULL;
+        if (target != excluded && now >= target->backoff_until && (!best || target->answered_at > best->answered_at)) best = target;
+    return best && best->first_idle ? take_idle(best) : NULL;
 }
 
 static void finish_request(Worker *worker, Connection *connection, int status, int64_t now) {

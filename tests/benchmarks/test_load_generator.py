@@ -103,9 +103,17 @@ async def test_failover_answers_each_request_once_despite_refusing_and_timed_out
     assert records["attempt_count"].max() > 1
 
 
-async def test_hedge_avoids_a_second_unresponsive_predictor() -> None:
+@pytest.mark.parametrize("stall_seconds", [0, 0.4])
+async def test_hedge_avoids_a_second_unresponsive_predictor(stall_seconds: float) -> None:
+    """In a stall, every connection to the healthy predictor is busy."""
+    stalls = iter([0, stall_seconds])
+
+    async def answer_after_stall(request: web.BaseRequest) -> web.Response:
+        time.sleep(next(stalls, 0))
+        return await answer_prediction(request)
+
     with socket.create_server(("127.0.0.1", 0)) as first, socket.create_server(("127.0.0.1", 0)) as second:
-        async with serve_handler(answer_prediction) as healthy_url:
+        async with serve_handler(answer_after_stall) as healthy_url:
             urls = [healthy_url, *(f"http://127.0.0.1:{server.getsockname()[1]}" for server in (first, second))]
             records = await run_load(urls, hedge_seconds=0.05, timeout_seconds=5, connection_count=96)
     assert set(records["status"].tolist()) == {200}

@@ -117,7 +117,11 @@ async def test_replies_of_another_route_do_not_defer_the_timeout_of_queued_calls
         await client.predict(["a"])
         client._gateways.timeout_seconds = 0.5
         calls = (client.erase([f"u{index}"], wait="queued") for index in range(10))
-        assert {type(error) for error in await asyncio.gather(*calls, return_exceptions=True)} == {UnavailableError}
+        # A call that enters the queue after the first has started rightly outlasts it.
+        async with (semaphore := client._gateways._route_semaphores["POST", "erasures", False]):
+            results = asyncio.gather(*calls, return_exceptions=True)
+            await wait_until_async(lambda: len(semaphore._waiters or ()) == 10)
+        assert {type(error) for error in await results} == {UnavailableError}
     assert len(cluster.list_requests("/v1/erasures")) <= 2
 
 

@@ -1,5 +1,6 @@
 """P2, P4 and P7 while no node can read a shard's new models."""
 
+import os
 import re
 
 from tests.support.garage import format_s3_config
@@ -16,17 +17,33 @@ from tests.support.system import (
 from tests.support.waiting import WAIT_SECONDS, wait_until
 
 BODY = {"texts": ["word1 word2 word3"]}
+# As on disks that are at their reserve. With a copy on any node, a model is readable without the bucket.
+NO_COPIES_MODULE = """
+from expunge.services.store.model_copies import ModelCopier
+
+async def keep_no_copy(*arguments):
+    pass
+
+ModelCopier.keep_uploaded_model = ModelCopier._fetch_model = keep_no_copy
+"""
 
 
-def test_erasure_drops_the_shard_and_predictions_continue(start_cluster, mock_s3):
+def test_erasure_drops_the_shard_and_predictions_continue(start_cluster, mock_s3, tmp_path, monkeypatch):
+    (tmp_path / "sitecustomize.py").write_text(NO_COPIES_MODULE)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
     extra = format_s3_config(mock_s3.config) + "[erasure]\nmin_voting_share = 0.25\n"
     cluster, records = start_cluster(create_config(extra=extra)), create_records()
     description = cluster.read_description()
     other_user = next(f"u{index}" for index in range(99) if get_shard_index(f"u{index}") != get_shard_index("u0"))
     unreadable_pattern = re.compile(rf"shard-{get_shard_index(other_user)}/\d+-model")
 
+    refused_keys = []
+
     def refuse_model_reads(request):
-        return (403, "AccessDenied") if request.command == "GET" and unreadable_pattern.search(request.key) else None
+        if request.command != "GET" or not unreadable_pattern.search(request.key):
+            return None
+        refused_keys.append(request.key)
+        return 403, "AccessDenied"
 
     def predict_everywhere():
         urls, token = description.predictor_urls, description.predict_token
@@ -39,7 +56,7 @@ def test_erasure_drops_the_shard_and_predictions_continue(start_cluster, mock_s3
         mock_s3.intercept_request = refuse_model_reads
         records.append(create_record(other_user, 2, record_id="new"))
         client.ingest(records[-1:])
-        wait_until(lambda: client.get_status().version > version)
+        wait_until(lambda: refused_keys and client.get_status().version > version)
         erasure = client.erase(["u0"])
         for reply in predict_everywhere():
             assert reply.status == 200
