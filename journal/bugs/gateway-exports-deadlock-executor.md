@@ -19,7 +19,7 @@ Receipts, results, reports and lists of ids queued there without a limit, and ra
 
 - Every blocking read of a shard runs in `ShardService.run_reader`, whose executor has a thread for each pin.
 - A `QueryLimiter` runs two requests of each costly kind at once, and three exports of shards. Up to 256 others wait for 5 s, and then get 429.
-- `cancel_on_disconnect` ends the handler of every such route once its client has left. A cancelled call for a pin still releases the pin, which would delay purges.
+- `cancel_on_disconnect` ends the handler of every such route once its client has left. A cancelled request [still releases its pins](cancelled-requests-leak-pins.md), which would delay purges.
 
 After the same flood, an ingest took 0.1 s and an erasure of 1,000 ids 0.5 s. The gateway peaked at 0.3 GB, not 1.7 GB.
 

@@ -10,9 +10,11 @@ from starlette.requests import Request
 
 from expunge.config import EnsembleConfig
 from expunge.errors import ExpungeError, OverloadedError
+from expunge.protocol import PinShard
 from expunge.services.gateway import privacy_routes, query_limiter
 from expunge.services.gateway.privacy_routes import MAX_CONCURRENT_QUERIES, PrivacyRoutes
 from expunge.services.gateway.query_limiter import QueryLimiter
+from expunge.services.gateway.shards import MAX_CONCURRENT_PINS, ShardService
 from tests.support.waiting import wait_until_async
 
 CLIENT_COUNT = 20
@@ -95,3 +97,32 @@ async def test_failed_query_frees_its_slot():
     with pytest.raises(ExpungeError, match="failed"):
         await limiter.run_query(AsyncMock(side_effect=ExpungeError("failed")))
     assert await limiter.run_query(AsyncMock(return_value=7)) == 7
+
+
+@pytest.mark.parametrize("cancel_count", [1, 2])
+@pytest.mark.parametrize("is_pin_delayed", [True, False], ids=["during the pin", "during the release"])
+async def test_cancelled_reader_releases_its_pin(is_pin_delayed, cancel_count):
+    async def call_leader(request, timeout_seconds=None):
+        if (is_pin := isinstance(request, PinShard)) == is_pin_delayed:
+            is_delayed.set()
+            await may_reply.wait()
+        if is_pin:
+            return Mock(id=request.shard_index)
+        return released_ids.append(request.pin_id)
+
+    async def read_shard(shard_index):
+        async with shards.pin_shard(shard_index):
+            pass
+
+    shards, released_ids = ShardService(Mock(leader=Mock(call=call_leader))), []
+    for shard_index in range(MAX_CONCURRENT_PINS + 1):
+        is_delayed, may_reply = asyncio.Event(), asyncio.Event()
+        reader = asyncio.create_task(read_shard(shard_index))
+        await is_delayed.wait()
+        for _ in range(cancel_count):
+            reader.cancel()
+            await asyncio.sleep(0)
+        may_reply.set()
+        await asyncio.wait([reader])
+        assert reader.cancelled()
+        await wait_until_async(lambda index=shard_index: index in released_ids)

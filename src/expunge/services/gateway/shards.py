@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
 
@@ -29,21 +29,30 @@ class ShardService:
     def __init__(self, context: GatewayContext) -> None:
         self._context = context
         self._pin_semaphore = asyncio.Semaphore(MAX_CONCURRENT_PINS)
+        self._release_tasks: set[asyncio.Task[None]] = set()
         # A reader blocks on the object store, which verifies digests in the default executor.
         self._executor = ThreadPoolExecutor(MAX_CONCURRENT_PINS, "shard-reader")
 
     @contextlib.asynccontextmanager
     async def pin_shard(self, shard_index: int, *, needs_all_records: bool = False) -> AsyncIterator[Pin]:
-        async with self._pin_semaphore:
-            # A pin delays purges, so a cancelled caller still waits for its id, and releases it.
-            pin_call = asyncio.create_task(self._context.leader.call(PinShard(shard_index, needs_all_records)))
-            try:
-                pin = await asyncio.shield(pin_call)
-                self._context.objects.set_nodes(pin.nodes)
-                yield pin
-            finally:
-                with contextlib.suppress(ExpungeError):  # The pin expires by itself.
-                    await self._context.leader.call(ReleasePin((await pin_call).id), timeout_seconds=1)
+        """A pin delays purges, so no cancellation of the caller interrupts the call for it or its release."""
+        await self._pin_semaphore.acquire()
+        pin_call = asyncio.create_task(self._context.leader.call(PinShard(shard_index, needs_all_records)))
+        try:
+            pin = await asyncio.shield(pin_call)
+            self._context.objects.set_nodes(pin.nodes)
+            yield pin
+        finally:
+            self._release_tasks.add(release_task := asyncio.create_task(self._release_pin(pin_call)))
+            release_task.add_done_callback(self._release_tasks.discard)
+            await asyncio.shield(release_task)
+
+    async def _release_pin(self, pin_call: Awaitable[Pin]) -> None:
+        try:
+            with contextlib.suppress(ExpungeError):  # The pin expires by itself.
+                await self._context.leader.call(ReleasePin((await pin_call).id), timeout_seconds=1)
+        finally:
+            self._pin_semaphore.release()
 
     async def run_reader(self, read: Callable[[BlockingObjectAccess], Result]) -> Result:
         """Call `read` in a thread that may block. A cancellation ends it at its next operation on the object store."""
