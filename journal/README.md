@@ -940,3 +940,5 @@ No program can decide these cases. Each entry has the argument.
 - [A worker cannot renew its certificate after a change of authority or gateway](bugs/worker-renews-through-stale-address.md)
 - [`quorum resume` reports success two minutes before it takes effect](bugs/quorum-resume-reports-early.md)
 - [Three tests depended on the order of events on busy CPUs](bugs/tests-three-races-under-starvation.md)
+- [Cancelled requests leak their pins](bugs/cancelled-requests-leak-pins.md)
+- [A stalled gRPC client stops every other client's calls](bugs/stalled-grpc-client-holds-all-reads.md)

@@ -25,7 +25,7 @@ The independent, model-run test of limits.
 1. A reply's size is unknown before it is built. So [few are built at once](gateway-exports-deadlock-executor.md), and none starts while the unsent ones of its kind exceed 512 MiB or 1/16 of the node's memory.
 2. A body counts once for each ensemble, and a table is stored in batches of about 256 MiB. Once one is committed, the request can no longer be refused: it waits up to 60 s for the leader's capacity, and then gets 503.
    A 413 would have been simpler, but the manual promises 256 MiB of Arrow.
-3. The window of a stream is fixed at 128 KiB. The predictor reads 64 messages at once, and four of one connection. It refuses a call above 8,192 open ones, and a message of over 32 KiB while it holds 128 MiB of those.
+3. The window of a stream is fixed at 128 KiB. The predictor [bounds the messages that it reads at once](stalled-grpc-client-holds-all-reads.md). It refuses a call above 8,192 open ones, and a message of over 32 KiB while it holds 128 MiB of those.
 
 ## Cost
 

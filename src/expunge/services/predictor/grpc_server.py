@@ -36,7 +36,6 @@ from expunge.transport.tls_identity import watch_identity
 SERVICE_PATH = f"/{PACKAGE_NAME}.GRPCInferenceService/"
 MIN_PING_INTERVAL_MILLISECONDS = 5000
 DRAIN_POLL_SECONDS = 0.005
-_PUBLIC_METHODS = ("ServerLive", "ServerReady")
 # By HTTP status.
 _STATUS_CODES = {
     400: grpc.StatusCode.INVALID_ARGUMENT,
@@ -99,8 +98,6 @@ class InferenceService(grpc.GenericRpcHandler):  # type: ignore[misc]
         self._limiter = CallLimiter()
         self._is_stopping = False
         methods: dict[str, tuple[str, _Method]] = {
-            "ServerLive": ("Empty", self._report_liveness),
-            "ServerReady": ("Empty", self._report_readiness),
             "ServerMetadata": ("Empty", self._report_server_metadata),
             "ModelReady": ("ModelName", self._report_model_readiness),
             "ModelMetadata": ("ModelName", self._report_model_metadata),
@@ -108,20 +105,27 @@ class InferenceService(grpc.GenericRpcHandler):  # type: ignore[misc]
             "ModelInfer": ("InferRequest", self._infer),
         }
         self._methods = {SERVICE_PATH + name: method for name, method in methods.items()}
+        self._probes: dict[str, Callable[[], bool]] = {
+            SERVICE_PATH + "ServerLive": lambda: True,
+            SERVICE_PATH + "ServerReady": partial(is_model_ready, status, None),
+        }
 
     def service(self, call_details: grpc.HandlerCallDetails) -> grpc.RpcMethodHandler | None:
         """Authorize a call from its metadata alone. The handler of a stream reads no message by itself."""
-        if (method := self._methods.get(call_details.method)) is None:
+        path = call_details.method
+        if path not in self._methods and path not in self._probes:
             return None
         metadata = dict(call_details.invocation_metadata)
         try:
-            if call_details.method.removeprefix(SERVICE_PATH) not in _PUBLIC_METHODS:
+            if path not in self._probes:
                 self._authorizer.check_scope(metadata.get("authorization", "").encode(errors="replace"), "predict")
             if self._is_stopping:
                 raise UnavailableError("this predictor is shutting down; repeat the call at another one")
         except ExpungeError as error:
             return grpc.stream_unary_rpc_method_handler(partial(self._refuse_call, error))
-        return grpc.stream_unary_rpc_method_handler(partial(self._handle_call, *method, metadata))
+        if path in self._probes:
+            return grpc.stream_unary_rpc_method_handler(partial(self._answer_probe, self._probes[path]))
+        return grpc.stream_unary_rpc_method_handler(partial(self._handle_call, *self._methods[path], metadata))
 
     async def drain_calls(self, timeout_seconds: float) -> None:
         """Refuse new calls, and wait up to `timeout_seconds` for the open ones."""
@@ -132,6 +136,7 @@ class InferenceService(grpc.GenericRpcHandler):  # type: ignore[misc]
                 while self._limiter.open_call_count:
                     await asyncio.sleep(DRAIN_POLL_SECONDS)
                 await asyncio.sleep(DRAIN_POLL_SECONDS)  # gRPC's core writes the last responses.
+        self._limiter.stop_monitor()
 
     async def _refuse_call(self, error: ExpungeError, _: object, context: grpc.aio.ServicerContext) -> None:
         """A client's retry policy repeats only a status that no header or message has preceded."""
@@ -169,11 +174,9 @@ class InferenceService(grpc.GenericRpcHandler):  # type: ignore[misc]
             raise response.with_traceback(None)  # Many calls share one instance.
         return response
 
-    async def _report_liveness(self, request: _Request) -> bytes:
-        return _encode_message("Status", is_true=True)
-
-    async def _report_readiness(self, request: _Request) -> bytes:
-        return _encode_message("Status", is_true=is_model_ready(self._status, None))
+    async def _answer_probe(self, is_passing: Callable[[], bool], _: object, context: object) -> bytes:
+        """Its message is empty and needs no token, so it is not read, and no limit applies."""
+        return _encode_message("Status", is_true=is_passing())
 
     async def _report_server_metadata(self, request: _Request) -> bytes:
         return _encode_message("ServerMetadata", **describe_server())

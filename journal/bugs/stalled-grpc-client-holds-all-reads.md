@@ -1,0 +1,49 @@
+# A stalled gRPC client stops every other client's calls
+
+Status: fixed. No release had it.
+
+## Found by
+
+The independent, model-run test of [the bound on a predictor's memory](memory-has-no-bound.md).
+
+## How it showed
+
+A client with 16 connections was frozen while it sent messages of 1 MB. Then 10 of 10 calls of another client timed out.
+The developer found a second case: 8,192 calls without a message made the predictor refuse all others, and its probes.
+
+## Cause
+
+A call held one of the process's 64 read slots, and one of its 8,192 open calls, while it waited up to 30 s for its client.
+
+## Fix
+
+- No call waits for another connection. A connection may always read one message, and up to four while the process reads fewer than 48.
+- gRPC's core reports neither the size of a message nor the progress of its read. So above 48 reads, the predictor polls its resident memory. Once that has grown by 256 MiB plus 64 KiB for each open call, it refuses all but the newest 48 reads.
+  With messages of 16 MiB, the bound on messages is 1 GiB, as before.
+- At the limit of open calls, a new one evicts the oldest that has no message yet.
+- `ServerLive` and `ServerReady` read no message, and no limit applies to them. So a client without a token holds nothing.
+
+| Case, one run each | Before | After |
+|---|---|---|
+| Calls that succeed beside the frozen client | 0 of 10 | 94 of 94 |
+| Calls and probes that succeed beside 10,500 calls without a message, on 1,500 connections | 0 of 15 | 180 of 180 |
+| Peak memory, 800 calls of 4 MB on 800 connections | 1,307 MiB | 1,213 MiB |
+| Peak memory, 300 calls of 15 MB on 300 connections | 1,593 MiB | 1,495 MiB |
+
+With 64 in place of 48, the peaks were 1,391 and 1,847 MiB. Without the 64 KiB, the stalled calls' own overhead counted as growth, and one of 78 calls of another client was refused.
+
+Rejected, without a trial:
+
+- Releasing the slot after 50 ms while the read continues. Memory would have no bound across connections, and 8,192 stalled reads would still delay a call by 6 s.
+- Evicting the oldest read by count alone. A hundred clients on a slow link would evict each other's messages, although those take little memory.
+
+## Cost
+
+A small call takes 450 to 520 µs of CPU time, against 420 to 510 µs before. The bound is polled every 10 ms, so a busy event loop can exceed it briefly.
+Other growth of the process counts too, such as a new model. A read that 48 newer ones have joined is then refused, where it used to queue.
+
+Calls still share the four reads of their own connection. That matters behind a proxy that streams several clients' messages over one connection.
+
+## Tests
+
+- `tests/services/test_grpc_limits.py`
