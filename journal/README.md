@@ -942,3 +942,4 @@ No program can decide these cases. Each entry has the argument.
 - [Three tests depended on the order of events on busy CPUs](bugs/tests-three-races-under-starvation.md)
 - [Cancelled requests leak their pins](bugs/cancelled-requests-leak-pins.md)
 - [A stalled gRPC client stops every other client's calls](bugs/stalled-grpc-client-holds-all-reads.md)
+- [The automatic rebuild of an ensemble deletes the only copy of records](bugs/rebuild-deletes-only-copy.md)

@@ -26,4 +26,5 @@ The rest needs a predictor that loads nothing while its store catches up. That w
 
 ## Tests
 
-None, since it needs a limited link and several minutes.
+`tests/services/store/test_slow_link.py` is expected to fail. It shows one part: a pull times out although its bytes keep arriving. It scales the timeout to 1 s, and passes with 60 s.
+The models' share of the link has no test, since it needs a limited link and several minutes.

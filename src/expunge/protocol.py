@@ -90,7 +90,7 @@ class Job(Message, frozen=True):
     train:   compact the batches, apply the tombstones, and train from the longest valid checkpoint prefix.
     rewrite: compact the batches and remove erased records from segments, without training.
     audit:   train from nothing on the records that `snapshot.model` states, and compare the weights.
-    copy:    write the remaining records as batches for the shards of `copy_targets`.
+    copy:    write the remaining records as batches for the shards of `copy_targets`. Without any, only read them.
     """
 
     attempt_id: int

@@ -30,7 +30,7 @@ def create_batch(attempt_id):
 def create_copy_result(job):
     routes = {target.id: ALL_LOCAL_INDEXES for target in job.copy_targets}
     batch = protocol.CopiedBatch(create_batch(job.attempt_id), routes)
-    return protocol.FinishCopy(job.attempt_id, job.snapshot.ledger_head, [batch])
+    return protocol.FinishCopy(job.attempt_id, job.snapshot.ledger_head, [batch] if routes else [])
 
 
 def finish_jobs(driver, ensemble_ids=(0, 1)):
@@ -176,6 +176,22 @@ def test_ensemble_whose_jobs_never_finish_is_rebuilt_and_never_blocks_ingest(dri
         finish_jobs(driver, ensemble_ids=[0])
     assert driver.machine.shards.catalog.get_ensemble("second").id == 2
     assert len(driver.machine.ingest.batches) < 40
+
+
+def test_lagging_ensemble_is_kept_while_a_promoted_shard_is_unreadable(driver, monkeypatch):
+    """The train jobs of shard 3 succeed, because they read only its newest slice."""
+    monkeypatch.setattr(ingest, "MAX_UNCOMPACTED_BATCHES", 40)
+    monkeypatch.setattr(ensembles, "MAX_LAGGING_BATCHES", 80)
+    for _ in range(100):
+        ingest_into_all_ensembles(driver)
+        driver.advance_time(2)
+        for job in driver.list_jobs():
+            if job.kind == "copy" and job.snapshot.shard_index == 3:
+                driver.run_iteration(protocol.FailJob(job.attempt_id, "unreadable", True))
+            elif get_ensemble_id(job.snapshot.shard_index) == 0:
+                driver.run_iteration(create_copy_result(job) if job.kind == "copy" else driver.create_result(job))
+    assert driver.machine.shards.catalog.get_ensemble("second").id == 1
+    assert len(driver.machine.ingest.batches) >= 100
 
 
 def test_result_of_a_building_ensemble_is_ignored_once_the_counts_are_final():

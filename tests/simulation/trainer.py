@@ -111,7 +111,7 @@ class Trainer(LeaderCaller):
         return self.cluster.ledger.get_erased_users(snapshot.ledger_head, snapshot.erasure_sequence)
 
     async def _copy_records(self, job, records):
-        if not records:
+        if not records or not job.copy_targets:
             return protocol.FinishCopy(job.attempt_id, job.snapshot.ledger_head, [])
         key = formats.create_object_key(formats.BATCH_GROUP, job.attempt_id, "copy")
         reference = self.cluster.catalog.create_object(key, list(records))

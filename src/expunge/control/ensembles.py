@@ -28,6 +28,7 @@ from expunge.catalog import (
 from expunge.config import Config
 from expunge.control.ingest import MAX_UNCOMPACTED_BATCHES, IngestTracker
 from expunge.control.loading import LoadedState
+from expunge.control.read_checks import ReadCheckTracker
 from expunge.control.scheduler import compute_minimum_voter_counts
 from expunge.control.shards import ShardTransitions
 from expunge.control.state.catalog_history import CatalogHistory
@@ -80,6 +81,7 @@ class EnsembleManager:
         self._predictors = predictors
         self._transitions = transitions
         self._handle_change = handle_change
+        self._read_checks = ReadCheckTracker(state.header, state.shards, transitions)
         self.history = CatalogHistory(state.write_batch, state.other_values, versions.header.version)
         # By the id of a building ensemble whose copy jobs have finished, a batch number that follows all their batches.
         self._copied_batch_numbers: dict[int, int] = {}
@@ -239,19 +241,27 @@ class EnsembleManager:
         self._change_catalog(replace(catalog, ensembles=ensembles))
 
     def reconcile_ensembles(self, unix_time: float, blocking_ids: Set[int]) -> None:
-        """Finish the builds that are complete. Rebuild the ensembles of `blocking_ids`, and the lagging ones."""
+        """Finish the builds that are complete. After read checks, rebuild `blocking_ids` and the lagging ensembles."""
         self._reviewed_at = unix_time
         self._end_pending_promotions(PENDING_PROMOTION_SECONDS)
         catalog = self._shards.catalog
+        # The checks start before the limit, so that they seldom delay the rebuild of a lagging ensemble.
+        removable_ids = self._read_checks.reconcile_checks(
+            {
+                ensemble.id
+                for ensemble in catalog.ensembles
+                if ensemble.id != catalog.promoted_id
+                and (ensemble.id in blocking_ids or self._is_lagging(ensemble.id, MAX_LAGGING_BATCHES * 7 // 8))
+                and not self._is_copy_source(ensemble.id)
+            }
+        )
         for ensemble in catalog.ensembles:
             if is_killed_check(ensemble.check_error):
                 self._update_ensemble(replace(ensemble, check_error=None))
             elif ensemble.must_pass_checks and not requires_checks(ensemble.specification, self._config):
                 self._update_ensemble(replace(ensemble, must_pass_checks=False))
-            elif (
-                ensemble.id != catalog.promoted_id
-                and (ensemble.id in blocking_ids or self._is_lagging(ensemble.id))
-                and not self._is_copy_source(ensemble.id)
+            elif ensemble.id in removable_ids and (
+                ensemble.id in blocking_ids or self._is_lagging(ensemble.id, MAX_LAGGING_BATCHES)
             ):
                 self._remove_ensemble(ensemble.id, unix_time)
                 self._start_build(ensemble, unix_time)
@@ -297,10 +307,10 @@ class EnsembleManager:
     def _is_copy_source(self, ensemble_id: int) -> bool:
         return any(shard.record.copy_target_ids for shard in self._shards.by_ensemble[ensemble_id])
 
-    def _is_lagging(self, ensemble_id: int) -> bool:
+    def _is_lagging(self, ensemble_id: int, batch_count: int) -> bool:
         return (
-            len(self._ingest.batches) >= MAX_LAGGING_BATCHES
-            and self._ingest.count_pending_batches(self._shards.by_ensemble[ensemble_id]) >= MAX_LAGGING_BATCHES
+            len(self._ingest.batches) >= batch_count
+            and self._ingest.count_pending_batches(self._shards.by_ensemble[ensemble_id]) >= batch_count
         )
 
     def _start_build(self, template: EnsembleDefinition, unix_time: float) -> None:

@@ -536,7 +536,7 @@ class ControlMachine:
             self.purge.require_next_round()
 
     def _create_job(self, shard: Shard, kind: JobKind) -> protocol.Job:
-        target_ids = shard.record.copy_target_ids if kind == "copy" else ()
+        target_ids = shard.record.copy_target_ids if kind == "copy" and not shard.needs_read_check else ()
         return protocol.Job(
             self._create_attempt_id(),
             kind,

@@ -195,6 +195,11 @@ class ShardTransitions:
             shard.audit_request_time = min(shard.audit_request_time, now)
             self.changed_shards[shard] = None
 
+    def set_read_check_due(self, shard: Shard, is_due: bool) -> None:
+        if shard.needs_read_check != is_due:
+            shard.needs_read_check = is_due
+            self.changed_shards[shard] = None
+
     def set_promotion_pending(self, shards: Iterable[Shard], is_pending: bool) -> None:
         for shard in shards:
             shard.is_promotion_pending = is_pending
@@ -483,6 +488,7 @@ class ShardTransitions:
     def finish_copy(self, shard: Shard, attempt: Attempt) -> None:
         """The caller commits the job's batches."""
         self.remove_copy_targets(shard, [target.id for target in attempt.job.copy_targets])
+        shard.needs_read_check, shard.copied_attempt_id = False, attempt.job.attempt_id
         shard.backoffs.pop("copy", None)
         shard.error = None
         self.close_attempt(shard)

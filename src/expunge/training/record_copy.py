@@ -1,7 +1,7 @@
 """The copy job: it writes a shard's remaining records as batches for the shards of other ensembles.
 
 A copied record recreates its marker. The marker of an expired record has no user id that another layout could place it
-by, so it goes to every shard of the other ensembles, as an inherited marker.
+by, so it goes to every shard of the other ensembles, as an inherited marker. A job without targets only reads.
 """
 
 from collections.abc import Iterable, Iterator
@@ -32,11 +32,15 @@ def copy_records(context: JobContext) -> FinishCopy:
     layouts, batches, copied_markers = get_layouts(job.copy_targets), [], []
     for number, table in enumerate(_group_tables(reader.iterate_validated_records())):
         context.check_cancellation()
+        if not layouts:
+            continue
         # The reader has removed the erased records, so sequence 0 saves matching them again.
         batch = encode_batch(table, layouts, tombstones.key, tombstones, erasure_sequence=0)
         batches.append(_write_batch(context, number, batch))
         copied_markers.append(create_markers(table, tombstones.key))
     markers = merge_markers(reader.record_filter.list_runs())
+    if not layouts:
+        return FinishCopy(job.attempt_id, tombstones.head, [])
     markers = markers[markers["revision"] > find_highest_revisions(markers["key"], [merge_markers(copied_markers)])]
     if len(markers) and len(markers := _select_markers_to_send(context, markers)):
         markers["is_inherited"] = True

@@ -168,6 +168,49 @@ def test_unpromoted_ensemble_is_kept_while_the_stores_report_a_fault(stores):
     assert driver.machine.shards.catalog.get_ensemble("second").id == 1
 
 
+@pytest.mark.parametrize("lost_keys", [(), (f"shard-{UNPROMOTED_INDEX}/1-segment",)])
+def test_unpromoted_ensemble_is_kept_if_a_promoted_shard_has_unreported_damage(lost_keys):
+    """Every job of promoted shard 3 fails, but it has no other work, and no scrub has reached its segment."""
+    driver = create_driver()
+    assert driver.machine.shards[3].record.manifest is not None
+    erase_user(driver, 5, 2)
+    run_jobs_beside_stores(
+        driver, MAX_DELAY_SECONDS, lambda job: job.snapshot.shard_index in (3, UNPROMOTED_INDEX), lost_keys=lost_keys
+    )
+    assert driver.machine.shards.catalog.get_ensemble("second").id == 1
+    assert "unreadable" in driver.machine.shards[UNPROMOTED_INDEX].error
+
+
+def test_rebuild_follows_a_read_of_every_promoted_shard_by_the_current_leader():
+    def is_failing(job):
+        if job.kind == "copy" and not job.copy_targets:
+            read_indexes.add(job.snapshot.shard_index)
+        return job.snapshot.shard_index in damaged_indexes
+
+    driver, read_indexes, damaged_indexes = create_driver(), set(), {3, UNPROMOTED_INDEX}
+    erasure_id = erase_user(driver, 5, 2)
+    run_jobs_beside_stores(driver, 150, is_failing)
+    assert read_indexes == set(range(8))
+    driver.replace_leader()
+    damaged_indexes = {4, UNPROMOTED_INDEX}
+    run_jobs_beside_stores(driver, 150, is_failing)
+    assert driver.machine.shards.catalog.get_ensemble("second").id == 1
+    damaged_indexes = {UNPROMOTED_INDEX}
+    run_jobs_beside_stores(driver, 150, is_failing)
+    assert driver.get_state(erasure_id) == "purged"
+
+
+def test_read_checks_end_when_the_operator_deletes_the_ensemble():
+    driver = create_driver()
+    erase_user(driver, 5, 2)
+    run_jobs_beside_stores(driver, 150, lambda job: job.snapshot.shard_index in (3, UNPROMOTED_INDEX))
+    assert driver.machine.shards[3].needs_read_check
+    driver.run_iteration(protocol.DeleteEnsemble(1))
+    run_jobs_beside_stores(driver, 10, lambda job: job.snapshot.shard_index == 3)
+    driver.advance_time(2)
+    assert not driver.list_jobs()
+
+
 def test_unpromoted_ensemble_is_kept_while_promoted_jobs_fail_too():
     driver = create_driver()
     erase_user(driver, 5, 2)

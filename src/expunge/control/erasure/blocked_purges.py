@@ -1,7 +1,7 @@
 """Finds the unpromoted ensembles that block a purge because their rewrite jobs fail although the stores work (P8).
 
-Such an ensemble has lost a segment, or its build does not fit on the disks. The promoted one has the same records, so
-it is built again, and the sweep deletes its old objects. An outage must never cause that.
+Such an ensemble has lost a segment, or its build does not fit on the disks. If the promoted one passes its read checks
+(`read_checks.py`), it is built again, and the sweep deletes its old objects. An outage must never cause that.
 """
 
 from collections.abc import Iterable
@@ -18,8 +18,6 @@ from expunge.protocol import PollSweep
 # Within this time after a job's failure, the stores report an outage of the bucket or of a peer.
 MIN_FAILED_REWRITE_SECONDS = 60
 MIN_FAILED_REWRITE_COUNT = 3
-# If the stores report a lost object of the shard, one failure suffices, unless a rewrite succeeds within this time.
-LOST_OBJECT_DELAY_SECONDS = 10
 
 
 @dataclass(slots=True)
@@ -75,6 +73,8 @@ class BlockedPurgeDetector:
         lost_groups = _find_lost_groups(reports)
         if (
             len(reports) < len(membership.members)
+            # A member reads only from members, so a draining store may have the objects.
+            or membership.draining_stores
             or any(report.bucket_error or report.unreachable_nodes for report in reports)
             # An unpromoted ensemble may have the only copy of those records.
             or (lost_groups and any(_get_group(shard) in lost_groups for shard in self._shards.promoted))
@@ -88,6 +88,5 @@ class BlockedPurgeDetector:
         return {
             get_ensemble_id(shard.record.index)
             for shard, failures in self._failures.items()
-            if failures.is_persistent
-            or (_get_group(shard) in lost_groups and now >= failures.first_time + LOST_OBJECT_DELAY_SECONDS)
+            if failures.is_persistent or _get_group(shard) in lost_groups
         }

@@ -281,6 +281,11 @@ def _get_copy_time(shard: Shard, conditions: ClusterConditions) -> float:
     return -math.inf if shard.record.copy_target_ids and shard.is_promoted else math.inf
 
 
+def _get_read_check_time(shard: Shard, conditions: ClusterConditions) -> float:
+    """It writes no batch, so it also runs while those of a lagging ensemble hold back the other copy jobs."""
+    return -math.inf if shard.needs_read_check else math.inf
+
+
 def _get_recovery_copy_time(shard: Shard, conditions: ClusterConditions) -> float:
     """P7: after a restore, the promoted ensemble may lack records until the others have copied theirs."""
     return -math.inf if shard.record.copy_target_ids and not shard.is_promoted else math.inf
@@ -350,6 +355,7 @@ AUDIT = JobClass("audit", "audit", 2, 1 / 8, _YIELD, True, _get_audit_time)
 IMPORT = JobClass("import", "train", 3, 1 / 64, 0.5, False, _get_import_time)
 INGEST = JobClass("ingest", "train", 3, 1 / 64, 0.5, False, _get_ingest_time, _limit_ingest_rate)
 COPY = _create_background_class("copy", "copy", 4, 1 / 8, _YIELD, True, _get_copy_time, _limit_copies)
+READ_CHECK = JobClass("read check", "copy", 2, 1 / 8, _YIELD, True, _get_read_check_time)
 RECOVERY_COPY = _create_background_class(
     "recovery copy", "copy", 4, 1 / 4, 0, True, _get_recovery_copy_time, _limit_copies
 )
@@ -369,11 +375,22 @@ CHECKPOINT_RESTORE = _create_background_class(
 
 JOB_CLASSES = (
     *(REWRITE, WAVE_REWRITE, UNPROMOTED_REWRITE, RETRAIN, PROMOTION, AUDIT, IMPORT, INGEST),
-    *(COPY, RECOVERY_COPY, UNPROMOTED_RETRAIN, BUILD, CRASH_RETRY, PERIODIC_AUDIT, CHECKPOINT_RESTORE),
+    *(COPY, READ_CHECK, RECOVERY_COPY, UNPROMOTED_RETRAIN, BUILD, CRASH_RETRY, PERIODIC_AUDIT, CHECKPOINT_RESTORE),
 )
 # By `Shard.is_promoted`, the classes for which a shard can be ready.
 ELIGIBLE_CLASSES = {
-    True: (REWRITE, WAVE_REWRITE, RETRAIN, AUDIT, IMPORT, INGEST, COPY, PERIODIC_AUDIT, CHECKPOINT_RESTORE),
+    True: (
+        REWRITE,
+        WAVE_REWRITE,
+        RETRAIN,
+        AUDIT,
+        IMPORT,
+        INGEST,
+        COPY,
+        READ_CHECK,
+        PERIODIC_AUDIT,
+        CHECKPOINT_RESTORE,
+    ),
     False: (
         UNPROMOTED_REWRITE,
         PROMOTION,
@@ -396,6 +413,8 @@ def classify_job(shard: Shard, kind: JobKind) -> JobClass:
             return UNPROMOTED_REWRITE
         case "audit":
             return AUDIT if scheduler.is_audit_requested(shard) else PERIODIC_AUDIT
+        case "copy" if shard.needs_read_check:
+            return READ_CHECK
         case "copy":
             return COPY if shard.is_promoted else RECOVERY_COPY
     if shard.is_promoted:

@@ -269,6 +269,9 @@ class Shard:
     # When the last train job was published, erasures were waiting that had come too late to restart it.
     has_backlog: bool = False
     is_model_lost: bool = False
+    # Its next copy job has no targets (`read_checks.py`), and the attempt id of the last one that succeeded.
+    needs_read_check: bool = False
+    copied_attempt_id: int = 0
     # Since when the shard has had records that no model has seen, and erased records in its segments.
     untrained_time: float | None = None
     unclean_time: float | None = None
