@@ -253,6 +253,7 @@ before the split into subpackages.
 - [What became of the admitted limits of 0.8.0](decisions/admitted-limits-of-0.8.0.md)
 - [The fault harness checks the health against the requests](decisions/fault-harness-checks-health.md)
 - [Four checks that CI lacked, and three tests that had become looser](decisions/checks-missing-from-ci.md)
+- [Review of the checks of 0.9.0](decisions/review-of-checks-0.9.0.md)
 
 ## Open bugs
 

@@ -45,7 +45,7 @@ class GrantorProcess(Process):
             return
         self.cluster.checker.serving.record_grant(self, reply.granted_seconds)
         if reply.idle_version:
-            self.cluster.checker.serving.record_idle_reply(self.name, request.predictor_id)
+            self.cluster.checker.serving.check_idle_reply(self.name)
         send_reply(reply)
         if self._poll and self._poll.report.enforced_version < self.grantor.min_version:
             self._report_changes()

@@ -107,6 +107,8 @@ class Predictor(LeaderCaller):
         end_time = round_.start_time + reply.granted_seconds
         if reply.granted_seconds and end_time > self.grant_end_times.get(reply.node_name, 0):
             self.grant_end_times[reply.node_name] = end_time
+        if reply.idle_version:
+            self.checker.serving.record_idle_reply(lease.predictor_id, round_.number, reply)
         if not lease.record_reply(round_, reply, self.read_clock()):
             return
         if 0 < reply.granted_seconds < min(self.cluster.lease_settings):

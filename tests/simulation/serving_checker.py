@@ -31,8 +31,10 @@ class ServingChecker:
         self._contact_loss_times = defaultdict(lambda: self._world.time)
         # By grantor process, when its last grant ends for a predictor with the slowest clock.
         self._grant_end_times = defaultdict(float)
-        # By predictor id, the grantors that have told it that they have no grant.
+        # By predictor id, round number and generation, the grantors that have replied that they have no grant.
         self._idle_grantor_names = defaultdict(set)
+        # The predictors to which a majority has replied that in one round.
+        self._idle_predictor_ids = set()
         self._process = Process(self._world, "serving-checker")
         del self._world.processes[self._process.name]  # No fault affects it.
         self._world.schedule_event(0, self._process, self._sample_predictors)
@@ -106,16 +108,21 @@ class ServingChecker:
         if holder_count < other_count and not self._is_deadline_near():
             raise self._error_type("availability", f"{version=} is activated with {holder_count=}, {other_count=}")
 
-    def record_idle_reply(self, grantor_name, predictor_id):
+    def check_idle_reply(self, grantor_name):
         for other in self._cluster.predictors.values():
             if other.is_alive and other.read_clock() < other.grant_end_times.get(grantor_name, 0):
                 raise self._error_type("I6", f"{grantor_name} is idle, although {other.name} has its grant")
-        self._idle_grantor_names[predictor_id].add(grantor_name)
+
+    def record_idle_reply(self, predictor_id, round_number, reply):
+        names = self._idle_grantor_names[predictor_id, round_number, reply.generation]
+        names.add(reply.node_name)
+        if has_majority(names, set(reply.member_names)):
+            self._idle_predictor_ids.add(predictor_id)
 
     def check_proposal(self, predictor, version):
         lease = predictor.lease
         is_starting = lease.applied_version == lease.active_version == NO_VERSION
-        is_idle = 2 * len(self._idle_grantor_names[lease.predictor_id]) > min(len(self._cluster.names["grantor"]), 3)
+        is_idle = lease.predictor_id in self._idle_predictor_ids
         if is_starting and is_idle and version > max(self.active_version, self.forced_version):
             self.forced_version = version
             self._cluster.checker.counters["inactive version proposed to idle grantors"] += 1
