@@ -944,3 +944,5 @@ No program can decide these cases. Each entry has the argument.
 - [Cancelled requests leak their pins](bugs/cancelled-requests-leak-pins.md)
 - [A stalled gRPC client stops every other client's calls](bugs/stalled-grpc-client-holds-all-reads.md)
 - [The automatic rebuild of an ensemble deletes the only copy of records](bugs/rebuild-deletes-only-copy.md)
+- [A clone in a container with a reused namespace number skips the clone check](bugs/clone-reuses-namespace-number.md)
+- [A long request keeps the logits of a run that read a replaced file](bugs/serving-logit-cache-defeats-repeat.md)

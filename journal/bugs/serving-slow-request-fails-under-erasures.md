@@ -3,7 +3,7 @@
 A request that still runs about 3 s after an erasure starts again on the new version, and gets 503 the third time. It takes a slow model
 and many inputs, or a short `lease_seconds`. Smaller requests succeed.
 
-Status: fixed for a plug-in that is called once for each voter, and open for the other ensembles.
+Status: fixed for a plug-in that is called once for each voter while few records arrive, and open otherwise.
 
 ## Found by
 
@@ -38,6 +38,8 @@ is answered after the acknowledgment, which breaks P2, or the acknowledgment wai
 
 A model that scores all voters in one call (`compute_stacked_logits`, `compute_voter_logits`) keeps nothing either. Its shared work, such as an encoder's, would be repeated for one voter, and no check
 shows that a voter's bits are independent of the others in the call. With `voters_per_prediction`, a fence changes which inputs each voter gets.
+
+The independent, model-run test of this fix got 503 in 5 of 5 requests beside 50 new records a second, which replaced nearly every voter between two attempts. With `voters_per_prediction`, the 503 now comes only after about 30 s.
 
 Without the limit on restarts, such a request had no reply after 60 s and 14 erasures. It keeps one of the two slots for long requests
 meanwhile, and its client is not told to send fewer inputs.

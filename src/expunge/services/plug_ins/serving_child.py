@@ -55,7 +55,11 @@ class ServedPlugIn:
                 return encode_array(self._monitor.run_call(lambda: compute_scores(inputs)))
             case ["compute_scores", ensemble_id, encoded_inputs, cache_id]:
                 inputs = decode_inputs(encoded_inputs)
-                return encode_array(self._monitor.run_call(lambda: self._score_cached(ensemble_id, inputs, cache_id)))
+                # The monitor may repeat the call, and only the logits of its last run are valid.
+                scores, self._logit_caches[cache_id] = self._monitor.run_call(
+                    lambda: self._score_cached(ensemble_id, inputs, cache_id)
+                )
+                return encode_array(scores)
             case ["add_logit_cache", cache_id]:
                 self._logit_caches[cache_id] = {}
             case ["load_model", specification]:
@@ -86,13 +90,15 @@ class ServedPlugIn:
                 raise InvalidInputError(f"unknown request {request[0]!r}")
         return None
 
-    def _score_cached(self, ensemble_id: int, inputs: Inputs, cache_id: int) -> Array:
-        """P2: a voter id names one model, so only the logits of this ensemble's own voters are used."""
+    def _score_cached(self, ensemble_id: int, inputs: Inputs, cache_id: int) -> tuple[Array, dict[int, Array]]:
+        """Return the scores and the next content of the cache.
+
+        P2: a voter id names one model, so only the logits of this ensemble's own voters are used.
+        """
         (ensemble, voter_ids), cache = self._voter_ensembles[ensemble_id], self._logit_caches[cache_id]
         logits = {shard_index: cache[voter_id] for shard_index, voter_id in voter_ids.items() if voter_id in cache}
         scores = ensemble.compute_scores(inputs, logits)
-        self._logit_caches[cache_id] = {voter_ids[shard_index]: values for shard_index, values in logits.items()}
-        return scores
+        return scores, {voter_ids[shard_index]: values for shard_index, values in logits.items()}
 
     def _load_model(self, specification: TrainingSpecification) -> ModelDescription:
         model = load_model(specification, "serving")

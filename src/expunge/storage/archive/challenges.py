@@ -11,6 +11,7 @@ import asyncio
 import contextlib
 import os
 import secrets
+import socket
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 
@@ -24,14 +25,19 @@ _POLL_SECONDS = 0.25
 # No poll counts for more of the timeout, because a stalled archive also keeps the leader from answering.
 _MAX_COUNTED_POLL_SECONDS = 0.75
 _ANSWER_SUFFIX = "_answer"
+_SO_NETNS_COOKIE = 71
 
 
 def read_boot_id() -> bytes:
     """Return a value that differs between any two running machines or containers. It is empty without `/proc`."""
     try:
-        return Path("/proc/sys/kernel/random/boot_id").read_bytes() + os.readlink(b"/proc/self/ns/net")
+        boot_id = Path("/proc/sys/kernel/random/boot_id").read_bytes() + os.readlink(b"/proc/self/ns/net")
     except OSError:
         return b""
+    # A later namespace can get the same inode number, but never the same cookie. Linux has that from 5.14 on.
+    with contextlib.suppress(OSError), socket.socket(socket.AF_UNIX) as probe:
+        boot_id += probe.getsockopt(socket.SOL_SOCKET, _SO_NETNS_COOKIE, 8).hex().encode()
+    return boot_id
 
 
 class ChallengeDirectory:
