@@ -254,6 +254,7 @@ before the split into subpackages.
 - [The fault harness checks the health against the requests](decisions/fault-harness-checks-health.md)
 - [Four checks that CI lacked, and three tests that had become looser](decisions/checks-missing-from-ci.md)
 - [Review of the checks of 0.9.0](decisions/review-of-checks-0.9.0.md)
+- [Faults at scale before the release](decisions/scale-check-0.9.0.md)
 
 ## Open bugs
 
@@ -946,3 +947,5 @@ No program can decide these cases. Each entry has the argument.
 - [The automatic rebuild of an ensemble deletes the only copy of records](bugs/rebuild-deletes-only-copy.md)
 - [A clone in a container with a reused namespace number skips the clone check](bugs/clone-reuses-namespace-number.md)
 - [A long request keeps the logits of a run that read a replaced file](bugs/serving-logit-cache-defeats-repeat.md)
+- [One node that is short of CPU time holds back every purge for minutes](bugs/store-pacing-holds-purges-on-starved-cpus.md)
+- [After a power loss, a node trains nothing until it has rebuilt its tombstones](bugs/tombstone-footer-is-not-flushed.md)

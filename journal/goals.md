@@ -11,13 +11,13 @@ The earlier goals, with those for models, operation and pipelines, are in the en
 | Its admission | 0.9 s | 0.4 s | **Missed:** 0.57, 0.75 and 1.44 s at large; 0.46 to 0.49 s with a fifth of the records |
 | Its end, from the last job to the acknowledgment | 2.0 s | 0.6 s | **Missed:** 1.8 to 2.0 s at large; 1.3 to 1.6 s with a fifth of the records |
 | A job's CPU time, with its trainer's and the stores', over its kernel's | 3 | 1.6 | **Missed:** 2.9 at large, and 2.2 on one machine without TLS ([entry](decisions/job-fixed-costs.md)) |
-| The large wave, with the leader's zone lost in it | 13.1 s, in no valid run | 9 s | **Not measured** |
+| The large wave, with the leader's zone lost in it | 13.1 s, in no valid run | 9 s | **Not measured** at full size. 8.9 s with a fifth of the records, in no valid run ([entry](decisions/scale-check-0.9.0.md)) |
 | Production | 4.3 s | 2.5 s | **Not measured** |
 | Fleet: wave; acknowledgment p50; the leader's CPU in a wave | 2.8-3.4 s; 0.39-0.44 s; 0.97-0.98 cores | 2 s; 0.3 s; half a core | **Missed, with no gain:** 2.8-3.3 s; 0.40-0.50 s; 0.96-0.98 cores. The leader's thread is saturated, and [its profile is flat](decisions/routine-iterations.md) |
 | Medium, uniform | 1.33-1.40 s | 0.9 s | **Missed, with no gain:** 1.34-1.46 s. With 128 shards the time is that of [the jobs](decisions/job-fixed-costs.md) |
 | One erasure acknowledged at large, p50: quiet; in a wave | 0.6-0.75 s; 1.6-1.9 s | 0.15 s; 0.5 s | **Missed:** 0.8-1.4 s; 1.2-2.2 s. The longest steps are the slowest predictor's lease and the report ([entry](decisions/acknowledgment-queues.md)) |
-| At large under load, from the start of all nodes until half of the predictors answer | Never | 20 s | **Missed:** 52 s, after SIGKILL ([bug](bugs/serving-cold-start-takes-a-minute.md)) |
-| There, 503s from the other zones' predictors while a zone leaves and returns | Up to 7.5% | None | **Not measured** on separate machines. None in three runs on 12 local nodes ([entry](decisions/versions-from-peers.md)) |
+| At large under load, from the start of all nodes until half of the predictors answer | Never | 20 s | **Met** on 45 machines with a fifth of the records: 13.3, 10.7 and 10.8 s ([entry](decisions/scale-check-0.9.0.md)). 23 s if every model is lost ([bug](bugs/serving-cold-start-takes-a-minute.md)) |
+| There, 503s from the other zones' predictors while a zone leaves and returns | Up to 7.5% | None | **Met** in that run: 0 of 39,239 |
 
 Each change's own gain is in its entry: [the admission](decisions/one-append.md), [job messages](decisions/job-messages.md), [pipelines](decisions/balanced-pipelines.md), [a job's costs](decisions/job-fixed-costs.md),
 [results](decisions/results-in-parts.md), [the last version](decisions/wave-end.md), [the last sum](decisions/last-sum.md) and [routine iterations](decisions/routine-iterations.md). Those are from one machine or from models, and only their total was timed on separate machines.

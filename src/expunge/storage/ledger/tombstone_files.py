@@ -169,6 +169,8 @@ def _write_run(path: Path, run: TombstoneRun) -> None:
             locations[name] = _TableLocation(offset, len(table), table.rows.shape[1], table.salt)
             offset = os.lseek(descriptor, -len(data) % _ALIGNMENT_BYTES, os.SEEK_CUR)
         footer = msgpack.encode(_Footer(run.header, locations))
-        write_all(descriptor, footer + _TRAILER.pack(compute_digest(footer), len(footer)))
+        # No trainer starts until a lost file is rebuilt from the ledger, which takes long only for a large one.
+        write = write_durably if offset > MAX_STEP_BYTES else write_all
+        write(descriptor, footer + _TRAILER.pack(compute_digest(footer), len(footer)))
     finally:
         os.close(descriptor)
