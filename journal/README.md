@@ -949,3 +949,4 @@ No program can decide these cases. Each entry has the argument.
 - [A long request keeps the logits of a run that read a replaced file](bugs/serving-logit-cache-defeats-repeat.md)
 - [One node that is short of CPU time holds back every purge for minutes](bugs/store-pacing-holds-purges-on-starved-cpus.md)
 - [After a power loss, a node trains nothing until it has rebuilt its tombstones](bugs/tombstone-footer-is-not-flushed.md)
+- [A move of the archive stops acknowledgments because of an earlier rename](bugs/archive-move-awaits-earlier-pointer.md)

@@ -96,6 +96,17 @@ async def test_upgrade_after_a_move_without_a_pointer_stops_no_acknowledgment(cr
     assert moved.client.pointer_errors and permits_acknowledgments(session)
 
 
+@pytest.mark.parametrize("is_unmounted", [False, True])
+async def test_move_awaits_no_pointer_that_was_already_missing(create_settings, tmp_path, is_unmounted):
+    moved = await move_from_unmounted_archive(await start_with_erasure(create_settings("abc")), tmp_path)
+    await moved.client.write_record(replace((await open_session(moved)).record, awaits_pointer=False))
+    if is_unmounted:
+        (tmp_path / "new").rename(tmp_path / "also-unmounted")
+    moved_again = moved.take_snapshot(identities.create_settings(str(tmp_path / "third"), "abc"))
+    assert permits_acknowledgments(await open_session(moved_again)) == (not is_unmounted)
+    assert moved_again.client.pointer_errors
+
+
 async def test_start_whose_watermark_is_lost_is_no_second_writer(create_settings, tmp_path):
     await (disks := Disks(create_settings("abc"))).start_cluster()
     await disks.archive.write_watermark(1 << EPOCH_SHIFT)

@@ -229,7 +229,10 @@ class ArchiveClient:
             pending = [replace(item, marker="", old_owner=None) for item in pending]
         if has_returned:
             await archive.write_successor(record)
-        awaits_pointer = bool(self.pointer_errors and previous and (is_new_move or previous.awaits_pointer))
+        # A pointer that was missing without a wait, as after a rename, starts none at the next move.
+        excused = {item.location for item in previous.predecessors} if previous and not previous.awaits_pointer else ()
+        is_pointer_missing = any(location not in excused for location in self.pointer_errors)
+        awaits_pointer = bool(is_pointer_missing and previous and (is_new_move or previous.awaits_pointer))
         record = replace(record, predecessors=tuple(pending), awaits_pointer=awaits_pointer)
         await archive.write_pending_move(record if record.awaits_pointer else None)
         if record != previous:
