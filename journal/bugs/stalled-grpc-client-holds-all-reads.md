@@ -18,7 +18,7 @@ A call held one of the process's 64 read slots, and one of its 8,192 open calls,
 ## Fix
 
 - No call waits for another connection. A connection may always read one message, and up to four while the process reads fewer than 48.
-- gRPC's core reports neither the size of a message nor the progress of its read. So above 48 reads, the predictor polls its resident memory. Once that has grown by 256 MiB plus 64 KiB for each open call, it refuses all but the newest 48 reads.
+- gRPC's core reports neither the size of a message nor the progress of its read. So above 48 reads, the predictor polls its resident memory. Once that has grown by 256 MiB plus 64 KiB for each open call, it refuses all but the oldest 24 and the newest 24 reads.
   With messages of 16 MiB, the bound on messages is 1 GiB, as before.
 - At the limit of open calls, a new one evicts the oldest that has no message yet.
 - `ServerLive` and `ServerReady` read no message, and no limit applies to them. So a client without a token holds nothing.
@@ -31,6 +31,9 @@ A call held one of the process's 64 read slots, and one of its 8,192 open calls,
 | Peak memory, 300 calls of 15 MB on 300 connections | 1,593 MiB | 1,495 MiB |
 
 With 64 in place of 48, the peaks were 1,391 and 1,847 MiB. Without the 64 KiB, the stalled calls' own overhead counted as growth, and one of 78 calls of another client was refused.
+
+The first version kept the newest 48. The independent, model-run test of it had 100 clients that sent 12 MB over a link of 100 MB/s and retried after 1 s. Each retry evicted a read that was nearly complete,
+so no call succeeded for 40 s. The oldest reads now always finish: 84 calls succeed in that test, against 221 when reads queued.
 
 Rejected, without a trial:
 

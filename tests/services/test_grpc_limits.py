@@ -106,8 +106,8 @@ async def test_excess_reads_are_refused_once_the_memory_has_grown(tmp_path, monk
     async with start_grpc_predictor(tmp_path) as (running, address), contextlib.AsyncExitStack() as stack:
         calls = await start_stalled_calls(stack, running, address, 5, 1)
         monkeypatch.setattr(grpc_limits, "_measure_resident_bytes", lambda: 2 * grpc_limits.MAX_MEMORY_GROWTH_BYTES)
-        assert {await call.code() for call in calls[:3]} == {grpc.StatusCode.RESOURCE_EXHAUSTED}
-        await asyncio.gather(*map(finish_stalled_call, calls[3:]))
+        assert {await call.code() for call in calls[1:4]} == {grpc.StatusCode.RESOURCE_EXHAUSTED}
+        await asyncio.gather(*map(finish_stalled_call, (calls[0], calls[4])))
 
 
 async def test_overhead_of_stalled_calls_is_not_counted_as_growth(tmp_path, monkeypatch):

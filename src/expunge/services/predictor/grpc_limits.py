@@ -26,7 +26,8 @@ MAX_OPEN_CALL_COUNT = 8192
 # Above this count, each connection reads one message at a time, and the memory of the process is monitored.
 MAX_READ_COUNT = 48
 MAX_CONNECTION_READ_COUNT = 4
-# Once the monitored memory has grown by this much, all but the newest MAX_READ_COUNT reads are refused.
+# Once the monitored memory has grown by this much, all but MAX_READ_COUNT reads are refused. Half of those
+# are the oldest, so that retries cannot evict every read, and half the newest, so that stalled ones cannot either.
 MAX_MEMORY_GROWTH_BYTES = 256 * 1024**2
 # Not counted as growth: what an open call and its share of a connection take without a message.
 CALL_OVERHEAD_BYTES = 64 * 1024
@@ -149,5 +150,5 @@ class CallLimiter:
                 # The allocator keeps the memory of ended calls.
                 overhead_bytes = max(overhead_bytes, CALL_OVERHEAD_BYTES * self.open_call_count)
                 if _measure_resident_bytes() > initial_bytes + overhead_bytes + MAX_MEMORY_GROWTH_BYTES:
-                    _expire_timeouts(list(self._reads)[:-MAX_READ_COUNT])
+                    _expire_timeouts(list(self._reads)[MAX_READ_COUNT // 2 : -MAX_READ_COUNT // 2])
             await asyncio.sleep(MEMORY_POLL_SECONDS)
