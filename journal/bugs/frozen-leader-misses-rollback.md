@@ -1,6 +1,6 @@
 # A frozen leader commits to a metadata store that was rolled back to its last commit
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -15,13 +15,30 @@ A2 excludes it, since it forbids a rollback while a node runs.
 
 ## Cause
 
-A commit compares the leader's key and commit number, and the store again has both. Only a takeover compares the store with the ledger's watermark.
+A commit compares the leader's key and commit number, and the store again has both. Only a takeover compared the store with the ledger's watermark.
 
-## Why it remains
+## Fix
 
-No check before a commit is enough, because the leader can freeze after it. Reading the watermark between each commit and its effects would be, and adds a round trip to every version and acknowledgment.
-Ending the term after a pause of the leader would leave only that race. Neither was built.
+`GuardedCommitter` reads the watermark before and after a commit, if the term is new, if the leader has been paused for over 3 s by either clock, or if the commit took that long. A watermark above the leader's last commit ends the term, and the next election reports the rollback.
+A commit that was already on its way can land, but the leader does not act on it. The store then stays behind the watermark, since the successor has committed at least twice.
+
+| Option | Why not |
+|---|---|
+| Read the watermark only before a commit | The leader can freeze after the read. |
+| Read it after every commit | It needs no bound on time, but adds a round trip to every version and acknowledgment, and stops all commits in an outage of the ledger. |
+| End the term after each pause | A single node, or a cluster that was paused as a whole, would reload its state for nothing. |
+
+## What remains
+
+The check assumes that a takeover, an acknowledgment and the restore of the store together take over 3 s, and that one of the leader's clocks shows the pause. A2 still forbids a rollback while a node runs.
+No test does this with real processes. The random rollbacks still leave the case out, because their check rejects the commit that was on its way.
+
+## Cost
+
+One read of the ledger in each term and after each such pause. Otherwise four readings of the clocks for each commit.
+A leader that cannot make that read ends its term, so after a pause within an outage of the ledger, none leads until the ledger returns.
 
 ## Tests
 
-`tests/simulation/test_frozen_leader.py`, which is expected to fail
+- `tests/simulation/test_frozen_leader.py`
+- `tests/services/test_guarded_commits.py`

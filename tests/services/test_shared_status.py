@@ -46,8 +46,9 @@ async def create_term(settings, monkeypatch):
         leadership, "ArchiveMonitor", lambda _: Mock(run_checks=AsyncMock(), list_problems=list, is_archive_shared=bool)
     )
     driver = QuorumDriver(settings, store)
+    ledger = AsyncMock(read_watermark=AsyncMock(return_value=(0, None)))
     term = leadership.Leadership(
-        settings, follower.log, state, AsyncMock(), AsyncMock(), QuorumProbe(settings), guard, driver, AsyncMock()
+        settings, follower.log, state, ledger, AsyncMock(), QuorumProbe(settings), guard, driver, AsyncMock()
     )
     monkeypatch.setattr(driver, "run_steps", AsyncMock())
     return term, follower.log, driver

@@ -8,6 +8,7 @@ from expunge.control.leader.term import HEARTBEAT_SECONDS, POLL_SECONDS, Leader
 from expunge.control.machine import ControlMachine
 from expunge.control.quorum.changes import advance_change, is_change_applied
 from expunge.errors import NotLeaderError, UnavailableError
+from expunge.services.controller.guarded_commits import GuardedCommitter
 from expunge.services.controller.ledger_commands import execute_ledger_command
 from expunge.storage.metadata.commit_log import CommitLog, LeadershipLostError, read_position
 from tests.simulation.event_loop import SimulatedLoop
@@ -92,6 +93,11 @@ class Term:
     def __init__(self, process, log):
         self._process = process
         self._log = log
+        self._committer = GuardedCommitter(
+            log,
+            lambda: process.loop.run_coroutine(process.ledger.read_watermark()),
+            lambda: events.ClockReading(process.read_clock(), process.read_unix_time()),
+        )
         self._max_tick_delay_seconds = process.random.choice([0.02, 0.06, 0.1])
         self._tick_timer = None
         machine = ControlMachine(
@@ -134,9 +140,8 @@ class Term:
         process = self._process
         if process.term is not self:
             return
-        now = process.read_clock()
         self.is_unchecked |= isinstance(event, events.Tick) and self.leader._commit_start is None
-        for command in self.leader.handle_event(event, events.ClockReading(now, process.read_unix_time())):
+        for command in self.leader.handle_event(event, self._committer.observe_clock()):
             match command:
                 case events.SendReply():
                     command.caller(command.result)
@@ -168,7 +173,7 @@ class Term:
     async def _commit_changes(self, command):
         self._log.store.changes = command.changes
         try:
-            await self._log.commit(command.changes)
+            await self._committer.commit_changes(command.changes)
         except LeadershipLostError:
             self._end_term()
         else:

@@ -2,10 +2,7 @@
 
 import math
 
-import pytest
-
 from tests.simulation import scenario
-from tests.simulation.checker import ViolationError
 from tests.simulation.cluster import Cluster
 from tests.simulation.storage import MetadataServer
 from tests.simulation.workload import Workload
@@ -31,8 +28,7 @@ def roll_back_under_frozen_leader(world, seed):
     run_step(workload.ingest_records, 10)
 
 
-@pytest.mark.xfail(strict=True, raises=ViolationError, reason="journal/bugs/frozen-leader-misses-rollback.md")
 def test_leader_that_resumes_commits_nothing_to_the_rolled_back_store(monkeypatch):
     monkeypatch.setattr(scenario, "_run_scenario", roll_back_under_frozen_leader)
-    for seed in range(3):
+    for seed in range(12):
         scenario.run_seed(seed)

@@ -29,6 +29,7 @@ from expunge.services.controller.activity import ActivityMonitor
 from expunge.services.controller.archive_client import ArchiveSession
 from expunge.services.controller.archive_monitor import ArchiveMonitor
 from expunge.services.controller.archive_probe import wait_for_local_archive_failure
+from expunge.services.controller.guarded_commits import GuardedCommitter
 from expunge.services.controller.ledger_commands import execute_ledger_command
 from expunge.services.controller.ledger_probe import LedgerOutageMonitor, list_ledger_problems
 from expunge.services.controller.model_inventory import watch_models
@@ -88,6 +89,9 @@ class Leadership:
         self._ledger = ledger
         self._ledger_monitor = ledger_monitor
         self._log = log
+        self._committer = GuardedCommitter(
+            log, ledger.read_watermark, lambda: events.ClockReading(time.monotonic(), time.time())
+        )
         machine = ControlMachine(
             settings.config,
             state,
@@ -204,8 +208,7 @@ class Leadership:
     def _handle_event(self, event: events.Event) -> None:
         if self._term_end.done():
             return
-        clock = events.ClockReading(time.monotonic(), time.time())
-        for command in self.leader.handle_event(event, clock):
+        for command in self.leader.handle_event(event, self._committer.observe_clock()):
             if isinstance(command, events.SendReply):
                 self._send_reply(command)
                 continue
@@ -223,7 +226,7 @@ class Leadership:
 
     async def _commit_changes(self, command: events.Commit) -> None:
         start_time = time.monotonic()
-        await self._log.commit(command.changes)
+        await self._committer.commit_changes(command.changes)
         self._commit_durations.append(time.monotonic() - start_time)
         self._handle_event(events.Committed(self._log.position.commit_number))
         self._quorum_driver.require_generation(self.leader.machine.seat_disks.get_required_generation())
