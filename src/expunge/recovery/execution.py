@@ -75,8 +75,7 @@ class PlanExecutor:
                 break
             evidence = dataclasses.replace(evidence, inventory=inventory)
             plan = plan_recovery(evidence)
-        if not evidence.metadata.stored:
-            await objects.delete_objects(_select_unchecked_keys(listed_keys, evidence.inventory, plan))
+        await objects.delete_objects(_select_unchecked_keys(listed_keys, evidence.inventory, plan))
         await self.log.replace_state(plan.first_number, create_recovery_commit(evidence, plan))
         print_report(evidence, plan)
         if plan.record.state == "new":
@@ -87,7 +86,7 @@ class PlanExecutor:
 def _select_unchecked_keys(listed_keys: Set[str], inventory: Inventory, plan: RecoveryPlan) -> set[str]:
     """Return the garbage that the restore has not compared with the ledger: checkpoints, models and unused records.
 
-    P8: without the metadata, nothing shows whether these predate a purge, so they cannot wait for the first sweep.
+    P8: one disk may predate a purge that the metadata and the ledger know, so these cannot wait for the first sweep.
     """
     keys = listed_keys - inventory.readable_keys - (plan.unread_data.damaged_keys if plan.unread_data else set())
     # The records of a partial copy were merged, and a concurrent restore may still need them.

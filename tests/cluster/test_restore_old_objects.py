@@ -1,0 +1,52 @@
+"""P8 after a restore with current metadata and a disk that predates a purge."""
+
+import pytest
+
+from tests.cluster.test_restore_after_losses import restore_from_disks
+from tests.support.disks import find_canary, read_files
+from tests.support.garage import format_s3_config
+from tests.support.restores import RECORDS, check_cluster, run_restore, start_with_backup
+from tests.support.system import create_config, get_shard_index
+from tests.support.waiting import WAIT_SECONDS, wait_until
+
+
+def purge_user_and_return_files(cluster, patterns):
+    """Stop `cluster` after the purge of u0, and write that shard's earlier files with `patterns` again."""
+    directory = cluster.data_directory / "node-0" / "objects" / f"shard-{get_shard_index('u0')}"
+    wait_until(lambda: all(list(directory.glob(pattern)) for pattern in patterns))
+    cluster.stop()
+    old_files = {path: data for pattern in patterns for path, data in read_files(directory, pattern).items()}
+    cluster.start()
+    with cluster.create_client() as client:
+        erasure = client.erase(["u0"], wait="purged")
+    cluster.stop()
+    purged_files = {path: data for path, data in old_files.items() if not path.exists()}
+    assert all(any(path.match(pattern) for path in purged_files) for pattern in patterns)
+    for path, data in purged_files.items():
+        path.write_bytes(data)
+    return erasure, list(purged_files)
+
+
+@pytest.mark.parametrize("uses_bucket", [False, True])
+def test_restore_deletes_the_models_and_checkpoints_of_a_purged_erasure(start_cluster, mock_s3, uses_bucket):
+    cluster = start_cluster(create_config(extra=format_s3_config(mock_s3.config) if uses_bucket else ""), node_count=1)
+    with cluster.create_client() as client:
+        client.ingest(RECORDS)
+        client.wait_until_settled(WAIT_SECONDS)
+    erasure, old_paths = purge_user_and_return_files(cluster, ["[0-9]*-checkpoint*", "[0-9]*-model"])
+
+    restore_from_disks(cluster)
+    assert not any(path.exists() for path in old_paths)
+    cluster.start()
+    with cluster.create_client() as client:
+        assert client.get_erasure(erasure.id).info == erasure.info
+        check_cluster(client, RECORDS, ["u0"])
+
+
+def test_restore_that_discards_the_records_of_the_disks_deletes_those_of_a_purged_erasure(start_cluster, tmp_path):
+    cluster = start_with_backup(start_cluster, tmp_path / "backup", node_count=1)
+    purge_user_and_return_files(cluster, ["[0-9]*-segment*"])
+    assert find_canary(cluster.data_directory, "u0")
+
+    run_restore(cluster, tmp_path / "backup", "--discard-newer-records")
+    assert find_canary(cluster.data_directory, "u0") == []
