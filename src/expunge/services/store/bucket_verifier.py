@@ -7,8 +7,8 @@ from expunge.services.store.bucket_directory import BucketDirectory
 from expunge.services.store.references import References, get_group
 from expunge.services.store.repairer import Repairer
 from expunge.storage.objects.client import ObjectLostError
-from expunge.storage.objects.interface import ObjectStore
-from expunge.storage.objects.s3 import BucketReadError
+from expunge.storage.objects.protocol import get_whole_range
+from expunge.storage.objects.s3 import BucketReadError, S3ObjectStore
 
 # A lost or unreadable object is read again at this interval, since the operator may put it back.
 RECHECK_INTERVAL_SECONDS = 10
@@ -16,7 +16,7 @@ RECHECK_INTERVAL_SECONDS = 10
 
 class BucketVerifier:
     def __init__(
-        self, directory: BucketDirectory, references: References, objects: ObjectStore, repairer: Repairer
+        self, directory: BucketDirectory, references: References, objects: S3ObjectStore, repairer: Repairer
     ) -> None:
         """Others add to `directory.suspect_keys`. A key leaves it once it is readable or unreferenced."""
         self._suspect_keys = directory.suspect_keys
@@ -44,9 +44,12 @@ class BucketVerifier:
         group = self._references.get_group(get_group(key))
         if key not in group.by_key:
             await group.read_manifests(self._objects)
+        reference = group.by_key.get(key)
         try:
-            if reference := group.by_key.get(key):
+            if reference and reference.node:
                 await self._objects.get(reference)
+            elif reference:  # A node's copy of a model says nothing about the bucket.
+                await self._objects.read_bucket_range(get_whole_range(reference))
         except ObjectLostError:
             self._repairer.record_lost_key(key)
         else:

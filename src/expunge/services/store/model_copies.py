@@ -43,6 +43,8 @@ class ModelCopier:
 
     async def fetch_owned_models(self) -> None:
         """Fetch those that the previous call has missed too."""
+        if self._references.view.is_draining:  # A member with another disk may have this node's name.
+            return
         layout, previous_models = get_layout(self._references.view.nodes), self._missing_models
         self._missing_models = {
             model

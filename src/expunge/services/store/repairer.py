@@ -99,13 +99,18 @@ class Repairer:
     def clear_lost_key(self, key: str) -> None:
         self._lost_view_counts.pop(key, None)
 
-    def list_lost_keys(self) -> tuple[str, ...]:
-        """Return the lost keys that a view requested after the loss still references; others were merely swept."""
+    def list_lost_keys(self, holds_replicas: bool = True) -> tuple[str, ...]:
+        """Return the lost keys that a view requested after the loss still references; others were merely swept.
+
+        `holds_replicas` is false with s3, where a local copy does not replace the bucket's.
+        """
         references = self._references
         keys = {key for key, view_count in self._lost_view_counts.items() if references.view_count >= view_count + 2}
         # A draining store may have sent the copy since.
         lost_keys = {
-            key for key in keys if (item := references.get_reference(key)) and not self._directory.has_copy(item)
+            key
+            for key in keys
+            if (item := references.get_reference(key)) and not (holds_replicas and self._directory.has_copy(item))
         }
         for key in keys - lost_keys:
             del self._lost_view_counts[key]

@@ -59,6 +59,7 @@ from expunge.storage.objects.files import get_objects_directory
 from expunge.storage.objects.inventory import RecoverBatches, RecoveredBatches, find_last_attempt_id
 from expunge.storage.objects.protocol import GetCatchUpWaitReason, ReportCorruptCopy, UploadObject
 from expunge.storage.objects.restore_files import delete_restore_files, write_restore_marker
+from expunge.storage.objects.s3 import S3ObjectStore
 from expunge.storage.quorum_view import open_quorum_view
 from expunge.transport.rpc import Handler, RpcPool
 from expunge.transport.secrets_file import create_internal_pool, create_internal_server
@@ -226,6 +227,7 @@ class Store:
                     await asyncio.sleep(pause_seconds)
 
     def _start_bucket_checks(self, directory: BucketDirectory, tasks: asyncio.TaskGroup) -> None:
+        assert isinstance(self._objects, S3ObjectStore)
         verifier = BucketVerifier(directory, self._references, self._objects, self._repairer)
         for step in (verifier.verify_keys, self._repairer.check_index_and_peers):
             tasks.create_task(repeat_forever(step, self._options.repair_interval_seconds))
@@ -330,7 +332,7 @@ class Store:
             missing_copy_count=self._repairer.get_missing_copy_count() + len(missing_base_digests),
             missing_base_digests=missing_base_digests,
             in_flight_copy_count=self._repairer.get_in_flight_copy_count(),
-            lost_keys=self._repairer.list_lost_keys(),
+            lost_keys=self._repairer.list_lost_keys(holds_replicas=self._bucket is None),
             counted_node_names=None if self._bucket else self._repairer.counted_node_names,
             unreachable_nodes=self._repairer.probes.list_unreachable_nodes(),
             bucket_error=self._bucket[0].get_error() if self._bucket else "",

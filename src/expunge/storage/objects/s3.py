@@ -79,14 +79,19 @@ class S3ObjectStore(ObjectClient):
 
     async def _read_from_bucket(self, object_range: ObjectRange) -> memoryview:
         try:
+            return await self.read_bucket_range(object_range)
+        except (ObjectLostError, BucketReadError):
+            await self._report_corrupt_copy(object_range.key, _REPORT_TIMEOUT_SECONDS)
+            raise
+
+    async def read_bucket_range(self, object_range: ObjectRange) -> memoryview:
+        """Return verified bytes from the bucket alone. A failure is not reported to this node's store."""
+        try:
             data = await self._bucket.read(object_range.key, object_range.offset, object_range.size)
         except NotFoundError:
-            await self._report_corrupt_copy(object_range.key, _REPORT_TIMEOUT_SECONDS)
             raise ObjectLostError(f"{object_range.key} is not in the bucket") from None
         except UnavailableError as error:
-            await self._report_corrupt_copy(object_range.key, _REPORT_TIMEOUT_SECONDS)
             raise BucketReadError(f"{object_range.key}: {error}") from error
         if not await self._hash_bytes(matches_digest, data, object_range.digest):
-            await self._report_corrupt_copy(object_range.key, _REPORT_TIMEOUT_SECONDS)
             raise ObjectLostError(f"{object_range.key} in the bucket does not match its digest")
         return data
