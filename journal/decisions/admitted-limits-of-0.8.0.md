@@ -27,7 +27,7 @@ Of the 111 rows, 63 are fixed, 14 open, 21 limits and 11 not examined, and 2 did
 | `objects/` is unmounted at the first start after an upgrade | Limit | [Before its first start the directory has no id](../bugs/purge-unmounted-objects-directory.md), and that of a new node is empty too. |
 | A surviving disk that starts after 32 leaders is swept | Fixed | [Entry](../bugs/sweep-forgets-old-attempt-ranges.md). |
 | A clock is set back beside the disk of a lost or abandoned history | Limit | A2. With no shared state, [only the clock orders two histories](../bugs/sweep-late-disk-after-lost-archive.md). |
-| The metadata is rolled back under a frozen leader | Open | [Reproduced in the simulation](../bugs/frozen-leader-misses-rollback.md). [Expected failure](../../tests/simulation/test_frozen_leader.py). |
+| The metadata is rolled back under a frozen leader | Fixed | [The leader reads the ledger's watermark after a pause](../bugs/frozen-leader-misses-rollback.md). |
 | A restore omits losses from its report | Limit | [Only the lost metadata named those objects](../bugs/restore-report-omits-lost-shards.md). |
 | Versions fall after the loss of every disk and of the archive | Limit | [Only the backup and the clock remain](../bugs/restore-twice-lowers-the-epoch.md). |
 | A restore promotes the ensemble of a lost history | Fixed | [Entry](../bugs/restore-prefers-catalog-of-lost-history.md). Without the metadata it is a limit: nothing else says which history ran last. |

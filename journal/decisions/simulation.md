@@ -103,7 +103,7 @@ The regression tests are `tests/control/test_job_failures.py` and `tests/service
   did this: a deposed leader found its own key and commit number again, and went on committing. Only a new leader
   compares the store with the ledger. It takes a copy of the metadata store made in the two seconds after a leader
   froze, and that leader staying frozen until the copy is restored. Stop the controllers before replacing etcd's data.
-  The simulation now leaves out those copies.
+  The simulation now leaves out those copies. ([Since fixed](../bugs/frozen-leader-misses-rollback.md).)
 - **A rollback to the ledger's mark or later is not detected either.** That is half a second of commits at most. It
   loses no acknowledged erasure (I4), but it can lose a batch. ([Since fixed](../bugs/ingest-lost-by-rollback-to-watermark.md).)
 - **A job has no timeout.** If its thread hangs while its trainer still polls, the shard waits until that trainer is
