@@ -261,7 +261,6 @@ before the split into subpackages.
 - [A backup from before a retrain identifies the erased user](bugs/backup-identifies-untrained-erasure.md)
 - [A dead letter keeps its user's data after the erasure](bugs/dead-letters-keep-erased-data.md)
 - [Erased users outlast `--keep-days` while backups fail](bugs/failing-backups-keep-erased-users.md)
-- [A frozen leader commits to a metadata store that was rolled back to its last commit](bugs/frozen-leader-misses-rollback.md)
 - [On Kubernetes, a plug-in that exhausts the memory limit kills its whole node](bugs/helm-plug-in-memory-kills-node.md)
 - [The correction of a record that is numbered 0 is refused](bugs/ingest-refuses-correction-of-record-0.md)
 - [On a Python without `lzma`, three large ensembles end every leader](bugs/leader-needs-lzma.md)
@@ -950,3 +949,4 @@ No program can decide these cases. Each entry has the argument.
 - [One node that is short of CPU time holds back every purge for minutes](bugs/store-pacing-holds-purges-on-starved-cpus.md)
 - [After a power loss, a node trains nothing until it has rebuilt its tombstones](bugs/tombstone-footer-is-not-flushed.md)
 - [A move of the archive stops acknowledgments because of an earlier rename](bugs/archive-move-awaits-earlier-pointer.md)
+- [A frozen leader commits to a metadata store that was rolled back to its last commit](bugs/frozen-leader-misses-rollback.md)
