@@ -950,3 +950,5 @@ No program can decide these cases. Each entry has the argument.
 - [After a power loss, a node trains nothing until it has rebuilt its tombstones](bugs/tombstone-footer-is-not-flushed.md)
 - [A move of the archive stops acknowledgments because of an earlier rename](bugs/archive-move-awaits-earlier-pointer.md)
 - [A frozen leader commits to a metadata store that was rolled back to its last commit](bugs/frozen-leader-misses-rollback.md)
+- [A node's copy of a model hides its loss from the bucket](bugs/model-copy-hides-loss-from-bucket.md)
+- [A restore with current metadata leaves a purged user's models on an old disk](bugs/restore-with-metadata-keeps-purged-objects.md)
