@@ -271,6 +271,7 @@ before the split into subpackages.
 - [One input can restart a plug-in on every predictor](bugs/serving-fatal-input-restarts-plug-in.md)
 - [Predictions stop if grantors restart while no leader can commit](bugs/serving-restarted-grantors.md)
 - [A slow prediction request gets 503 under frequent erasures](bugs/serving-slow-request-fails-under-erasures.md)
+- [One node that is short of CPU time holds back every purge for minutes](bugs/store-pacing-holds-purges-on-starved-cpus.md)
 - [On a slow link, models and new writes leave repair too little](bugs/store-slow-link-starves-repair.md)
 - [One slow link delays the whole sums of every node](bugs/sums-wait-for-slow-link.md)
 
@@ -946,7 +947,6 @@ No program can decide these cases. Each entry has the argument.
 - [The automatic rebuild of an ensemble deletes the only copy of records](bugs/rebuild-deletes-only-copy.md)
 - [A clone in a container with a reused namespace number skips the clone check](bugs/clone-reuses-namespace-number.md)
 - [A long request keeps the logits of a run that read a replaced file](bugs/serving-logit-cache-defeats-repeat.md)
-- [One node that is short of CPU time holds back every purge for minutes](bugs/store-pacing-holds-purges-on-starved-cpus.md)
 - [After a power loss, a node trains nothing until it has rebuilt its tombstones](bugs/tombstone-footer-is-not-flushed.md)
 - [A move of the archive stops acknowledgments because of an earlier rename](bugs/archive-move-awaits-earlier-pointer.md)
 - [A frozen leader commits to a metadata store that was rolled back to its last commit](bugs/frozen-leader-misses-rollback.md)

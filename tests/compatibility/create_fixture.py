@@ -9,13 +9,15 @@ import tempfile
 from pathlib import Path
 
 from expunge.cluster.temporary import TemporaryCluster
-from expunge.format_versions import CONTROL_STATE_FORMAT
+from expunge.data.tombstones.packing import MIN_PACKED_ID_COUNT
 from tests.support.commands import get_json_output, run_expunge
 from tests.support.ensembles import build_ensemble
 from tests.support.in_memory_shard import Record, create_record
 from tests.support.system import create_config, create_records, get_settled_digests
 from tests.support.waiting import WAIT_SECONDS
 
+# Counts the releases that changed any stored format.
+FIXTURE_VERSION = 8
 TEXTS = ["word1 word2 word3", "word150 word7"]
 SUPERSEDED_RECORD = create_record("u1", 1, "r1")
 DEFAULT_MODEL_CONFIG = {"ensemble": {"shard_count": 2}, "model": {"name": "subword"}}
@@ -51,7 +53,15 @@ def create_fixture(directory: Path) -> None:
             client.ingest(create_labelled_records())
             client.ingest([SUPERSEDED_RECORD | {"revision": 1, "text": "corrected word7"}])
             erasure = client.erase(["u0"], [{"user_id": "u6", "record_id": "r2"}], wait="purged", reference=REFERENCE)
-            expected = {"digests": get_settled_digests(client), "scores": client.predict(TEXTS).scores}
+            # The ledger stores this list packed.
+            long_list = client.erase(
+                ["long0", *(f"unknown{index}" for index in range(MIN_PACKED_ID_COUNT))], wait="purged"
+            )
+            expected = {
+                "list_id": long_list.id,
+                "digests": get_settled_digests(client),
+                "scores": client.predict(TEXTS).scores,
+            }
             for name in ("second", "third"):
                 client.wait_until_settled(WAIT_SECONDS, ensemble=name)
                 expected[f"{name}_scores"] = client.predict(TEXTS, ensemble=name).scores
@@ -72,5 +82,5 @@ def exclude_logs(member: tarfile.TarInfo) -> tarfile.TarInfo | None:
 if __name__ == "__main__":
     with tempfile.TemporaryDirectory() as name:
         create_fixture(Path(name))
-        with tarfile.open(Path(__file__).with_name(f"format-{CONTROL_STATE_FORMAT.version}.tar.xz"), "x:xz") as archive:
+        with tarfile.open(Path(__file__).with_name(f"format-{FIXTURE_VERSION}.tar.xz"), "x:xz") as archive:
             archive.add(name, ".", filter=exclude_logs)

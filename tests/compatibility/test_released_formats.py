@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+from expunge import Client
 from expunge.cluster.temporary import TemporaryCluster
 from tests.compatibility.create_fixture import RECEIPT_FILE_NAMES, REFERENCE, SUPERSEDED_RECORD, TEXTS
 from tests.support.commands import get_json_output
@@ -35,7 +36,7 @@ def is_migrated(data_directory: Path) -> bool:
 
 
 @pytest.mark.parametrize("file_name", RECEIPT_FILE_NAMES)
-@pytest.mark.parametrize("format_version", [2, 3, 4, 5, 6, 7])
+@pytest.mark.parametrize("format_version", [2, 3, 4, 5, 6, 7, 8])
 def test_stored_receipt_that_names_ensembles_verifies(tmp_path, format_version, file_name):
     expected = extract_fixture(format_version, tmp_path)
     arguments = ("--verify", tmp_path / file_name, "--public-key", tmp_path / "public-key.pem")
@@ -45,15 +46,17 @@ def test_stored_receipt_that_names_ensembles_verifies(tmp_path, format_version, 
 
 
 @pytest.mark.parametrize("is_restored", [False, True])
-@pytest.mark.parametrize("format_version", [1, 2, 3, 4, 5, 6, 7])
+@pytest.mark.parametrize("format_version", [1, 2, 3, 4, 5, 6, 7, 8])
 def test_stored_cluster_serves_remembers_and_erases(tmp_path, format_version, is_restored):
     expected = extract_fixture(format_version, tmp_path)
     cluster = TemporaryCluster(tmp_path / "data", create_config().removeprefix(MODEL_TABLE), node_count=1)
     # A first start moves the stored cluster to this test's path and ports.
     cluster.start("--moved")
+    description = cluster.read_description()
+    # The move waits for the leases of the previous location, which takes longer than the SDK's default timeout.
+    with Client(description.gateway_urls, token=description.token, timeout_seconds=WAIT_SECONDS) as client:
+        client.get_status()
     if is_restored:
-        with cluster.create_client() as client:
-            client.get_status()
         cluster.stop()
         get_json_output("restore", "--data-directory", cluster.data_directory, "--backup", tmp_path / "backup")
         cluster.start()
@@ -78,13 +81,14 @@ def test_stored_cluster_serves_remembers_and_erases(tmp_path, format_version, is
             assert (erasure.requested_by, erasure.reference) == ("token", REFERENCE)
             client.wait_until_settled(WAIT_SECONDS, ensemble="labels")
             assert client.predict(TEXTS, ensemble="labels").outputs["scam"].scores == expected["scam_scores"]
+        if format_version >= 8:
+            assert client.get_erasure(expected["list_id"]).matched_records == 1
+            assert client.ingest([create_record(user_id, 1) for user_id in ("long0", "unknown7")]).suppressed == 2
         assert client.ingest([create_record("u0", 1, "replayed")]).suppressed == 1
         assert client.erase(["u4"]).wait_until("purged", WAIT_SECONDS).matched_records == 2
         # The stored checkpoints were loaded: only the user's last two slices were trained.
-        assert (
-            min(shard.last_trained_slice_count for shard in client.get_status().shards if shard.erasure_sequence == 2)
-            == 2
-        )
+        shards, sequence = client.get_status().shards, 3 if format_version >= 8 else 2
+        assert min(shard.last_trained_slice_count for shard in shards if shard.erasure_sequence == sequence) == 2
         assert all(client.audit_shard(index).is_match for index in range(SHARD_COUNT))
         if format_version >= 3:
             client.wait_until_settled(WAIT_SECONDS, ensemble="third")
