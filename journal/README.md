@@ -271,6 +271,7 @@ before the split into subpackages.
 - [One input can restart a plug-in on every predictor](bugs/serving-fatal-input-restarts-plug-in.md)
 - [Predictions stop if grantors restart while no leader can commit](bugs/serving-restarted-grantors.md)
 - [A slow prediction request gets 503 under frequent erasures](bugs/serving-slow-request-fails-under-erasures.md)
+- [A stalled gRPC client stops every other client's calls](bugs/stalled-grpc-client-holds-all-reads.md)
 - [One node that is short of CPU time holds back every purge for minutes](bugs/store-pacing-holds-purges-on-starved-cpus.md)
 - [On a slow link, models and new writes leave repair too little](bugs/store-slow-link-starves-repair.md)
 - [One slow link delays the whole sums of every node](bugs/sums-wait-for-slow-link.md)
@@ -943,7 +944,6 @@ No program can decide these cases. Each entry has the argument.
 - [`quorum resume` reports success two minutes before it takes effect](bugs/quorum-resume-reports-early.md)
 - [Three tests depended on the order of events on busy CPUs](bugs/tests-three-races-under-starvation.md)
 - [Cancelled requests leak their pins](bugs/cancelled-requests-leak-pins.md)
-- [A stalled gRPC client stops every other client's calls](bugs/stalled-grpc-client-holds-all-reads.md)
 - [The automatic rebuild of an ensemble deletes the only copy of records](bugs/rebuild-deletes-only-copy.md)
 - [A clone in a container with a reused namespace number skips the clone check](bugs/clone-reuses-namespace-number.md)
 - [A long request keeps the logits of a run that read a replaced file](bugs/serving-logit-cache-defeats-repeat.md)

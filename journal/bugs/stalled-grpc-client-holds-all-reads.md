@@ -1,6 +1,6 @@
 # A stalled gRPC client stops every other client's calls
 
-Status: fixed. No release had it.
+Status: fixed between connections, and open within one. No release had it.
 
 ## Found by
 
@@ -50,3 +50,4 @@ Calls still share the four reads of their own connection. That matters behind a 
 ## Tests
 
 - `tests/services/test_grpc_limits.py`
+- `test_stalled_calls_delay_no_other_call_of_their_connection` there is expected to fail.

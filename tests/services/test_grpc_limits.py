@@ -134,3 +134,17 @@ async def test_message_that_does_not_arrive_frees_its_read(tmp_path, monkeypatch
             calls = [method(metadata=list(HEADERS.items())) for _ in range(2 * grpc_limits.MAX_CONNECTION_READ_COUNT)]
             assert {await call.code() for call in calls} == {grpc.StatusCode.RESOURCE_EXHAUSTED}
         await channel.unary_unary(SERVICE_PATH + "ModelInfer")(encode_request(), metadata=list(HEADERS.items()))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/stalled-grpc-client-holds-all-reads.md")
+async def test_stalled_calls_delay_no_other_call_of_their_connection(tmp_path, monkeypatch):
+    monkeypatch.setattr(grpc_limits, "READ_TIMEOUT_SECONDS", 3600)
+    async with start_grpc_predictor(tmp_path) as (running, address), contextlib.AsyncExitStack() as stack:
+        limiter, read_count = running.predictor._grpc_service._limiter, grpc_limits.MAX_CONNECTION_READ_COUNT
+        channel = await stack.enter_async_context(grpc.aio.insecure_channel(address))
+        method, metadata = channel.stream_unary(SERVICE_PATH + "ModelInfer"), list(HEADERS.items())
+        calls = [method(metadata=metadata) for _ in range(read_count)]
+        await wait_until_async(lambda: len(limiter._reads) == read_count)
+        status_code = await method(iter([encode_request()]), metadata=metadata, timeout=2).code()
+        await asyncio.gather(*map(finish_stalled_call, calls))
+    assert status_code == grpc.StatusCode.OK
