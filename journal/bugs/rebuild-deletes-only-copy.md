@@ -29,17 +29,20 @@ The checks also replace the wait of 10 s after the report of a lost object. A dr
 | A pass of the scrub | It reads at most one object of a bucket in 2 s, so it takes up to days. |
 | Build the successor first | It needs two ensembles of one name, and space for both, which a build that does not fit lacks. |
 
+The independent, model-run test of this fix damaged a promoted segment after the early checks of a lagging ensemble. The leader reported the loss, rebuilt anyway, and lost 373 of 1,500 users. A reported loss in the promoted ensemble now voids the checks.
+
 Two tests of the rebuild failed with the first version, whose checks began at the limit of the lag, and yielded to ingest jobs. They now begin at 7/8 of that limit, and have the rank of an audit.
 
 ## Cost
 
 - A rebuild reads the promoted records twice, and the purge waits for the first read. Train jobs of new records get 1/64 of the slots meanwhile.
 - While a check fails, or until an upgrade from 0.8.0 is finalized, nothing is rebuilt. Purges then wait, and ingest is refused from 16,384 batches on, until the operator acts.
-- Damage that follows a shard's check is not found by it.
+- Damage that follows a shard's check is not found by it. For a lagging ensemble, 1,024 batches can pass meanwhile, and only the scrub or a job then reports it.
 
 ## Tests
 
 - `tests/control/scheduling/test_stalled_erasures.py::test_unpromoted_ensemble_is_kept_if_a_promoted_shard_has_unreported_damage`
 - `tests/control/scheduling/test_stalled_erasures.py::test_rebuild_follows_a_read_of_every_promoted_shard_by_the_current_leader`
 - `tests/control/test_ensembles.py::test_lagging_ensemble_is_kept_while_a_promoted_shard_is_unreadable`
+- `tests/control/test_ensembles.py::test_reported_loss_voids_the_read_checks_of_a_lagging_ensemble`
 - `tests/training/test_read_check.py`

@@ -4,7 +4,7 @@ Model-run readings of 0.8.0 listed every bug and limit that its journal admitted
 This table has the state of each in 0.9.0: first losses, wrong answers and leaks, then crashes, outages and checks.
 
 A **limit** has the argument that no fix is possible. An **open** bug is in [the known issues](../../docs/known-issues.md). **Not examined** means that nobody has reproduced, fixed or excluded it.
-Of the 111 rows, 63 are fixed, 14 open, 21 limits and 11 not examined, and 2 did not happen.
+Of the 111 rows, 64 are fixed, 13 open, 21 limits and 11 not examined, and 2 did not happen.
 
 | Subject | Verdict | Evidence |
 |---|---|---|
@@ -90,7 +90,7 @@ Of the 111 rows, 63 are fixed, 14 open, 21 limits and 11 not examined, and 2 did
 | A restore after `ledger_rolled_back` named no lost erasure, once | Not examined | [Two harmless explanations](promise-check.md), neither proven. It has not recurred. |
 | Behind nginx, a second frozen gateway holds a request for an hour | Open | [Entry](../bugs/nginx-second-freeze-holds-request.md). [Expected failure](../../tests/deploy/test_nginx_chunked_bodies.py). |
 | Repairs and purges fall minutes behind on a slow link, or after a wave | Fixed | [The trainers](../bugs/store-trainers-delay-catch-up.md), and [four other causes](../bugs/store-ingest-starves-repair-and-sweeps.md). The runs on many machines were not repeated. |
-| On 8 Mbit/s, models and new writes still starve repair | Open, without a test | [Entry](../bugs/store-slow-link-starves-repair.md). |
+| On 8 Mbit/s, models and new writes still starve repair | Open | [Entry](../bugs/store-slow-link-starves-repair.md). [Expected failure](../../tests/services/store/test_slow_link.py). |
 | One slow link delays every whole sum | Open | [Entry](../bugs/sums-wait-for-slow-link.md). [Expected failure](../../tests/services/test_sum_distribution.py). |
 | Behind nginx, an ingest without two stores times out | Fixed | [Entry](../bugs/nginx-ingest-hides-store-loss.md). |
 | A third copy in flight makes the health `degraded` | Fixed | [Entry](../bugs/status-copy-in-flight-degrades.md). |

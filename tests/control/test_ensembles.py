@@ -12,7 +12,7 @@ from expunge.control import ensembles, ingest
 from expunge.control.status.summary import create_status
 from expunge.data.tombstones.sealing import ResultCipher
 from expunge.errors import ConflictError, EnsembleBusyError, InvalidInputError
-from tests.support.control import TICK_SECONDS, ControlDriver, create_reference
+from tests.support.control import NODES, TICK_SECONDS, ControlDriver, create_reference
 
 SHARD_COUNT = 4
 SPECIFICATION = TrainingSpecification(EnsembleConfig(shard_count=SHARD_COUNT, seed=1))
@@ -192,6 +192,25 @@ def test_lagging_ensemble_is_kept_while_a_promoted_shard_is_unreadable(driver, m
                 driver.run_iteration(create_copy_result(job) if job.kind == "copy" else driver.create_result(job))
     assert driver.machine.shards.catalog.get_ensemble("second").id == 1
     assert len(driver.machine.ingest.batches) >= 100
+
+
+@pytest.mark.parametrize("lost_keys", [(), ("shard-3/1-segment",)])
+def test_reported_loss_voids_the_read_checks_of_a_lagging_ensemble(driver, monkeypatch, lost_keys):
+    monkeypatch.setattr(ingest, "MAX_UNCOMPACTED_BATCHES", 40)
+    monkeypatch.setattr(ensembles, "MAX_LAGGING_BATCHES", 160)
+    read_indexes = set()
+    for _ in range(170):
+        ingest_into_all_ensembles(driver)
+        driver.advance_time(2)
+        for job in driver.list_jobs():
+            if job.kind == "copy" and not job.copy_targets:
+                read_indexes.add(job.snapshot.shard_index)
+            if get_ensemble_id(job.snapshot.shard_index) == 0:
+                driver.run_iteration(create_copy_result(job) if job.kind == "copy" else driver.create_result(job))
+        if len(read_indexes) == len(driver.machine.shards.promoted):
+            driver.run_iteration(protocol.PollSweep(NODES[0], NODES[0].name, lost_keys=lost_keys))
+    assert len(read_indexes) == len(driver.machine.shards.promoted)
+    assert (driver.machine.shards.catalog.get_ensemble("second").id == 1) == bool(lost_keys)
 
 
 def test_result_of_a_building_ensemble_is_ignored_once_the_counts_are_final():

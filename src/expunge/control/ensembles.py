@@ -240,8 +240,11 @@ class EnsembleManager:
         ensembles = tuple(item for item in catalog.ensembles if item.id != ensemble_id)
         self._change_catalog(replace(catalog, ensembles=ensembles))
 
-    def reconcile_ensembles(self, unix_time: float, blocking_ids: Set[int]) -> None:
-        """Finish the builds that are complete. After read checks, rebuild `blocking_ids` and the lagging ensembles."""
+    def reconcile_ensembles(self, unix_time: float, blocking_ids: Set[int], has_promoted_loss: bool) -> None:
+        """Finish the builds that are complete. After read checks, rebuild `blocking_ids` and the lagging ensembles.
+
+        `has_promoted_loss` voids every check that has passed.
+        """
         self._reviewed_at = unix_time
         self._end_pending_promotions(PENDING_PROMOTION_SECONDS)
         catalog = self._shards.catalog
@@ -251,6 +254,7 @@ class EnsembleManager:
                 ensemble.id
                 for ensemble in catalog.ensembles
                 if ensemble.id != catalog.promoted_id
+                and not has_promoted_loss
                 and (ensemble.id in blocking_ids or self._is_lagging(ensemble.id, MAX_LAGGING_BATCHES * 7 // 8))
                 and not self._is_copy_source(ensemble.id)
             }

@@ -20,6 +20,7 @@ from expunge.catalog import Routes, check_cluster_version, get_ensemble_id
 from expunge.config import Config, Quorum
 from expunge.control.ensembles import EnsembleManager
 from expunge.control.erasure.archive_progress import ArchiveProgress
+from expunge.control.erasure.blocked_purges import has_promoted_loss
 from expunge.control.erasure.purge import PurgeTracker
 from expunge.control.erasure.shard_references import ShardReferenceList, create_references
 from expunge.control.ingest import IngestTracker, OpenIngestAttempt
@@ -517,7 +518,9 @@ class ControlMachine:
         self._handle_unreadable_models()
         self.ingest.close_expired_attempts(self.now)
         blocking_ids = self.transitions.blocked_purges.find_ensemble_ids(self.membership, self.now)
-        self.ensembles.reconcile_ensembles(self.unix_time, blocking_ids)
+        self.ensembles.reconcile_ensembles(
+            self.unix_time, blocking_ids, has_promoted_loss(self.membership, self.shards)
+        )
         self.retention.reconcile_retention(self.now, self.unix_time)
         self.membership.remove_timed_out_draining_stores(self.now)
         self._apply_volume_policy()

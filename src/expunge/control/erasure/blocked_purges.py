@@ -41,6 +41,12 @@ def _find_lost_groups(reports: Iterable[PollSweep]) -> set[str]:
     return {parse_object_key(key)[0] for key in keys if not get_object_kind(key).is_training_output}
 
 
+def has_promoted_loss(membership: Membership, shards: ShardTable) -> bool:
+    """Return whether a store reports lost records of the promoted ensemble, which another one may still have."""
+    lost_groups = _find_lost_groups(member.report for member in membership.members.values() if member.report)
+    return bool(lost_groups) and any(_get_group(shard) in lost_groups for shard in shards.promoted)
+
+
 def _delays_purge(shard: Shard) -> bool:
     return (
         bool(shard.unclean) or shard.is_expiring or (shard.first_batch is not None and shard.first_batch.delays_purge)
@@ -76,8 +82,7 @@ class BlockedPurgeDetector:
             # A member reads only from members, so a draining store may have the objects.
             or membership.draining_stores
             or any(report.bucket_error or report.unreachable_nodes for report in reports)
-            # An unpromoted ensemble may have the only copy of those records.
-            or (lost_groups and any(_get_group(shard) in lost_groups for shard in self._shards.promoted))
+            or has_promoted_loss(membership, self._shards)
         ):
             self._failures.clear()
         self._failures = {
