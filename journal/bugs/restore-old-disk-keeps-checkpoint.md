@@ -18,7 +18,7 @@ A restore compares only records with the ledger. A checkpoint's key does not dat
 
 ## Fix
 
-A restore without the metadata ([now every restore](restore-with-metadata-keeps-purged-objects.md)) deletes, before its commit, what it cannot compare: old checkpoints and models, and records that it was not meant to merge. Its new shards have the valid checkpoints by then.
+A restore without the metadata ([now every restore](restore-with-metadata-keeps-purged-objects.md)) deletes what it cannot compare: old checkpoints and models, and records that it was not meant to merge. Its new shards have the valid checkpoints by then.
 Damaged and unknown objects stay, as unread data. Reopening every purge [changed every receipt](restore-changes-purged-at.md).
 
 ## Cost

@@ -20,14 +20,18 @@ It [deleted the objects that it cannot compare with the ledger](restore-old-disk
 
 ## Fix
 
-Every restore deletes those objects before its commit. The first sweep would delete the same ones.
+Every restore deletes those objects. The first sweep would delete the same ones.
+
+The first version deleted them all before the commit. The independent, model-run test of it lost 1,254 of 3,000 records: a restore with `--discard-newer-records` deleted them although another, without that flag, had overtaken it.
+A restore that was killed in those deletions and repeated also lost a quarter of its checkpoints. So the deletions now follow the commit. Only without the metadata do models and checkpoints still go before it.
 
 Rejected: reopening the purges if a disk has an unreferenced checkpoint. A key does not show whose data it has, so that [changes every receipt](restore-changes-purged-at.md).
 
 ## Cost
 
-Every restore waits for those deletions. With `--discard-newer-records`, an interrupted restore may already have deleted the records that it was told to discard.
+Every restore waits for those deletions. One that is killed after its commit leaves the rest to the first sweep.
 
 ## Tests
 
 - `tests/cluster/test_restore_old_objects.py`
+- `tests/recovery/test_deletion_order.py`

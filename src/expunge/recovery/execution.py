@@ -75,8 +75,12 @@ class PlanExecutor:
                 break
             evidence = dataclasses.replace(evidence, inventory=inventory)
             plan = plan_recovery(evidence)
-        await objects.delete_objects(_select_unchecked_keys(listed_keys, evidence.inventory, plan))
+        keys = _select_unchecked_keys(listed_keys, evidence.inventory, plan)
+        # Only the commit shows that no other restore needs the records, and stored metadata names the checkpoints.
+        early_keys = {key for key in keys if not evidence.metadata.stored and get_object_kind(key).is_training_output}
+        await objects.delete_objects(early_keys)
         await self.log.replace_state(plan.first_number, create_recovery_commit(evidence, plan))
+        await objects.delete_objects(keys - early_keys)
         print_report(evidence, plan)
         if plan.record.state == "new":
             changes = Changes({RECOVERY_KEY: msgpack.encode(replace(plan.record, state="printed"))}, {})
