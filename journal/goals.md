@@ -39,3 +39,5 @@ and `wave_recovery.py --profile medium --shapes new uniform`.
 | Medium: import until trained, s | 55, 51, 50 | 48, 55, 50 |
 
 `fleet`'s stand-ins are equally fast, and do not use the new admission of long lists, so it cannot show those two changes.
+
+[Later fixes have made purges slower](decisions/cost-of-fixes-0.9.0.md).
