@@ -953,3 +953,4 @@ No program can decide these cases. Each entry has the argument.
 - [A frozen leader commits to a metadata store that was rolled back to its last commit](bugs/frozen-leader-misses-rollback.md)
 - [A node's copy of a model hides its loss from the bucket](bugs/model-copy-hides-loss-from-bucket.md)
 - [A restore with current metadata leaves a purged user's models on an old disk](bugs/restore-with-metadata-keeps-purged-objects.md)
+- [A test erased a user before its bucket had stopped](bugs/tests-bucket-stops-late.md)

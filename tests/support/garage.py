@@ -1,6 +1,8 @@
 """Runs Garage, an S3 server, on loopback. The `garage` program must be on PATH."""
 
+import os
 import secrets
+import signal
 import subprocess
 import time
 from collections.abc import Iterator
@@ -27,6 +29,11 @@ def format_s3_config(config: S3Config) -> str:
 class Garage:
     process: subprocess.Popen
     config: S3Config
+
+    def freeze_process(self) -> None:
+        """Return once every thread has stopped. The others run until the one that got the signal is scheduled."""
+        self.process.send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, self.process.pid, os.WSTOPPED | os.WNOWAIT)
 
     def format_config(self) -> str:
         return format_s3_config(self.config)

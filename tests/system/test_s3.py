@@ -93,7 +93,7 @@ def test_erasures_are_acknowledged_and_predictions_continue_while_the_bucket_is_
         client.ingest(create_records())
         client.wait_until_settled(WAIT_SECONDS)
         client.predict(["word1"])
-        garage.process.send_signal(signal.SIGSTOP)
+        garage.freeze_process()
         try:
             erasure = client.erase(["u0"])
             assert client.predict(["word1"]).voting_shards == 3
