@@ -1,12 +1,16 @@
 """P8 after a restore with current metadata and a disk that predates a purge."""
 
+import shutil
+import subprocess
+
 import pytest
 
+from expunge.cluster.temporary import EXPUNGE_COMMAND
 from tests.cluster.test_restore_after_losses import restore_from_disks
 from tests.support.disks import find_canary, read_files
 from tests.support.garage import format_s3_config
 from tests.support.restores import RECORDS, check_cluster, run_restore, start_with_backup
-from tests.support.system import create_config, get_shard_index
+from tests.support.system import compute_expected_digests, create_config, get_settled_digests, get_shard_index
 from tests.support.waiting import WAIT_SECONDS, wait_until
 
 
@@ -50,3 +54,28 @@ def test_restore_that_discards_the_records_of_the_disks_deletes_those_of_a_purge
 
     run_restore(cluster, tmp_path / "backup", "--discard-newer-records")
     assert find_canary(cluster.data_directory, "u0") == []
+
+
+@pytest.mark.parametrize("has_metadata", [True, False])
+def test_restore_commits_and_names_an_old_object_that_cannot_be_deleted(start_cluster, mock_s3, has_metadata):
+    cluster = start_cluster(create_config(extra=format_s3_config(mock_s3.config)), node_count=1)
+    with cluster.create_client() as client:
+        client.ingest(RECORDS)
+        client.wait_until_settled(WAIT_SECONDS)
+    cluster.stop()
+    if not has_metadata:
+        shutil.rmtree(cluster.data_directory / "metadata")
+    key = min(key for key in mock_s3.objects if key.endswith("-model"))
+    errors = {("DELETE", key): (403, "AccessDenied")}
+    mock_s3.intercept_request = lambda request: errors.get((request.command, request.key))
+
+    command = [*EXPUNGE_COMMAND, "restore", "--data-directory", cluster.data_directory, "--from-disks"]
+    result = subprocess.run(command, capture_output=True, text=True, check=False)
+    assert f"Restored {len(RECORDS):,} records" in result.stdout
+    assert result.returncode == 1 and "the restore is committed" in result.stderr and key in result.stderr
+    cluster.start()
+    with cluster.create_client() as client:
+        assert get_settled_digests(client) == compute_expected_digests(RECORDS)
+    assert key in mock_s3.objects
+    errors.clear()
+    wait_until(lambda: key not in mock_s3.objects)

@@ -1,5 +1,6 @@
 """The order of a plan's writes. After a crash at any point, the next recovery plans again, with a later epoch."""
 
+import contextlib
 import dataclasses
 from collections.abc import Callable, Set
 from typing import Protocol
@@ -10,6 +11,7 @@ from msgspec.structs import replace
 from expunge.control.state.recovery_report import RECOVERY_KEY
 from expunge.control.state.write_batch import Changes
 from expunge.data.objects.object_kinds import ObjectKind, get_object_kind
+from expunge.errors import UnavailableError
 from expunge.recovery.commit import create_recovery_commit
 from expunge.recovery.evidence import Evidence, Inventory, OldState
 from expunge.recovery.ledger_copies import LedgerCopies
@@ -58,8 +60,11 @@ class PlanExecutor:
         plan: RecoveryPlan,
         objects: RestoreObjects,
         print_report: Callable[[Evidence, RecoveryPlan], None],
-    ) -> None:
-        """`print_report` is called after the commit. The report counts as seen once it has returned."""
+    ) -> UnavailableError | None:
+        """Return the error of the deletion of the old objects, which prevents neither the commit nor the report.
+
+        `print_report` is called after the commit. The report counts as seen once it has returned.
+        """
         await self.copies.write_chain(self.ledger, evidence, plan)
         # From here on the old metadata counts as rolled back, so no controller leads.
         await self.copies.start_epoch(self.ledger, evidence, plan)
@@ -78,13 +83,20 @@ class PlanExecutor:
         keys = _select_unchecked_keys(listed_keys, evidence.inventory, plan)
         # Only the commit shows that no other restore needs the records, and stored metadata names the checkpoints.
         early_keys = {key for key in keys if not evidence.metadata.stored and get_object_kind(key).is_training_output}
-        await objects.delete_objects(early_keys)
+        with contextlib.suppress(UnavailableError):  # The deletion after the commit repeats it.
+            await objects.delete_objects(early_keys)
+            keys -= early_keys
         await self.log.replace_state(plan.first_number, create_recovery_commit(evidence, plan))
-        await objects.delete_objects(keys - early_keys)
+        deletion_error = None
+        try:
+            await objects.delete_objects(keys)
+        except UnavailableError as error:
+            deletion_error = error
         print_report(evidence, plan)
         if plan.record.state == "new":
             changes = Changes({RECOVERY_KEY: msgpack.encode(replace(plan.record, state="printed"))}, {})
             await self.log.commit(changes)
+        return deletion_error
 
 
 def _select_unchecked_keys(listed_keys: Set[str], inventory: Inventory, plan: RecoveryPlan) -> set[str]:

@@ -142,6 +142,7 @@ class Restoration:
         self._copies = LedgerCopies(identity.key_fingerprint)
         # The members whose ledgers have answered.
         self._ledger_nodes: list[NodeConfig] = []
+        self._deletion_error: UnavailableError | None = None
         needs_confirmation = mode == "replace" and not options.is_original_stopped
         self._original_probe = OriginalProbe(pool, read_location(settings)) if needs_confirmation else None
 
@@ -242,6 +243,15 @@ class Restoration:
         if self._mode == "copy":
             await self.archives.record_copy(ledger)
 
+    def check_deletions(self) -> None:
+        """Raise UnavailableError if `restore_cluster` has left old objects (P8). This is a restore's last step."""
+        if self._deletion_error:
+            raise UnavailableError(
+                "the restore is committed, and the cluster can start. But old objects remain, which may hold the data"
+                " of purged erasures. Make them deletable, and the running cluster deletes them. Purges wait until"
+                f" then. The deletion failed with: {self._deletion_error}"
+            )
+
     async def _replace_cluster(self, ledger: Ledger, evidence: Evidence) -> Evidence:
         """Fence the original, and return `evidence` with what that has written since it was collected."""
         await self.archives.replace_cluster(ledger, self._original_probe)
@@ -285,7 +295,8 @@ class Restoration:
         await store.compare_and_write({}, {IDENTITY_KEY: msgspec.json.encode(self._identity)})
         if self._cluster.etcd_endpoints and not self._settings.is_local_cluster:
             await _replace_stored_quorum(store, self._settings.get_initial_quorum())
-        await PlanExecutor(Ledger(self._pool, self._quorum_nodes), log, self._copies).execute_restore(
+        executor = PlanExecutor(Ledger(self._pool, self._quorum_nodes), log, self._copies)
+        self._deletion_error = await executor.execute_restore(
             evidence,
             plan,
             RecordMerge(

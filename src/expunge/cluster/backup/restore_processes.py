@@ -200,6 +200,7 @@ async def _restore_with_running_processes(
         await pool.call_nodes(
             deployment.config.cluster.nodes, "supervisor", ExchangeQuorum(quorum), EXCHANGE_TIMEOUT_SECONDS
         )
+    restoration.check_deletions()
 
 
 async def _restore_with_own_processes(
@@ -227,6 +228,7 @@ async def _restore_with_own_processes(
             start_local_metadata(deployment, replaces_metadata=options.replaces_metadata)
         )
         await restoration.restore_cluster(store, await read_position(store), observer)
+    restoration.check_deletions()
 
 
 def _open_pool(settings: ProcessSettings) -> RpcPool:

@@ -128,7 +128,10 @@ class SurvivingDisks:
                 else:
                     await self._call_store(holder, DeleteObjects(group, group_keys))
 
-        await asyncio.gather(*map(delete_copies, [*self.descriptions, *([self._bucket] if self._bucket else ())]))
+        # One holder's failure must not interrupt the deletions of the others.
+        deletions = map(delete_copies, [*self.descriptions, *([self._bucket] if self._bucket else ())])
+        for error in filter(None, await asyncio.gather(*deletions, return_exceptions=True)):
+            raise error
 
     async def save_attempt(self, attempt: RestoreAttempt) -> None:
         await asyncio.gather(*(self._call_store(node, SaveRestoreAttempt(attempt)) for node in self.descriptions))
