@@ -272,18 +272,18 @@ def encode_voter_page(page: VoterPage) -> bytes:
     """Compress a large page, which saves 40% of its bytes, because all pages must fit into one transaction."""
     if len(data := msgpack.encode(page)) <= MAX_UNCOMPRESSED_PAGE_BYTES:
         return data
-    import lzma  # Some builds of Python lack it.
+    import cramjam  # Some builds of Python lack `lzma`. Only large clusters pay the 3 MB of this import.
 
-    return msgpack.encode(lzma.compress(data, preset=0))
+    return msgpack.encode(bytes(cramjam.xz.compress(data, preset=0)))
 
 
 def decode_voter_page(value: bytes) -> VoterPage:
     page: VoterPage | bytes = msgpack.decode(value, type=VoterPage | bytes)
     if isinstance(page, VoterPage):
         return page
-    import lzma
+    import cramjam
 
-    return msgpack.decode(lzma.decompress(page), type=VoterPage)
+    return msgpack.decode(bytes(cramjam.xz.decompress(page)), type=VoterPage)
 
 
 class Voter(Message, frozen=True, cache_hash=True):

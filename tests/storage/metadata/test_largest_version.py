@@ -4,6 +4,7 @@ import random
 import sys
 
 import pytest
+from msgspec import msgpack
 
 from expunge import formats
 from expunge.catalog import MAX_ENSEMBLE_COUNT, MAX_SHARD_COUNT, Catalog, EnsembleDefinition
@@ -60,7 +61,16 @@ async def test_entry_beside_a_nearly_full_transaction_has_few_parts():
     assert sum(key.startswith(LOG_START_KEY) for key in store.values) < 8
 
 
-@pytest.mark.xfail(strict=True, raises=ImportError, reason="journal/bugs/leader-needs-lzma.md")
 async def test_three_largest_ensembles_are_committed_by_a_python_without_lzma(monkeypatch):
     monkeypatch.setitem(sys.modules, "lzma", None)
     await test_all_voter_pages_are_committed_beside_a_large_entry(3, 0)
+
+
+def test_compressed_page_is_compatible_with_the_lzma_module():
+    """Releases through 0.8.0 write and read a page with that module."""
+    lzma, generator = pytest.importorskip("lzma"), random.Random(0)
+    models = [create_voting_shard(index, generator).record.model for index in range(320)]
+    page = formats.VoterPage({index: model.reference for index, model in enumerate(models)})
+    data = msgpack.encode(page)
+    assert formats.decode_voter_page(msgpack.encode(lzma.compress(data, preset=0))) == page
+    assert lzma.decompress(msgpack.decode(formats.encode_voter_page(page), type=bytes)) == data
