@@ -3,6 +3,8 @@
 import asyncio
 import math
 import threading
+import time
+from types import SimpleNamespace
 
 import pytest
 
@@ -131,3 +133,26 @@ def test_rate_recovers_from_a_stall_although_only_some_windows_have_late_probes(
 )
 def test_probe_that_waited_for_the_cpu_shows_no_congestion(seconds, scheduling_delay, expected):
     assert is_probe_congested(seconds, 0.001, [0.0001, scheduling_delay]) == expected
+
+
+@pytest.mark.parametrize(
+    ("wake_up_delay", "step_seconds", "is_saturated"),
+    [(0, 0, False), (0.2, 0, False), (0, 0.2, True), (0.2, 0.2, True)],
+    ids=["idle", "starved CPU", "slow disk", "both"],
+)
+def test_only_a_slow_disk_lowers_the_throughput_of_a_window(monkeypatch, wake_up_delay, step_seconds, is_saturated):
+    clock = SimpleNamespace(seconds=0, monotonic=lambda: clock.seconds, sleep=time.sleep)
+
+    def wait_for_timeout(timeout):
+        clock.seconds += timeout + wake_up_delay
+
+    monkeypatch.setattr(io_scheduler, "time", clock)
+    monkeypatch.setattr(IoScheduler, "_probe_disk", lambda _: None)
+    scheduler = IoScheduler("")
+    scheduler._condition.wait, scheduler.controller.bytes_per_second = wait_for_timeout, 8e6
+    for _ in range(100):
+        with scheduler._pace_step(IoClass.PURGE, 400_000):
+            clock.seconds += step_seconds
+    scheduler.close()
+    throughput = scheduler._window_bytes / scheduler._window_seconds
+    assert throughput == pytest.approx(2e6 if is_saturated else 8e6, rel=0.02)

@@ -221,6 +221,7 @@ class IoScheduler:
                 self._condition.wait(delay_seconds)
             else:
                 break
+        self._count_active_steps(0)
         self._virtual_time, _ = heapq.heappop(self._waiting_steps)
         # A late wake-up does not lower the rate, but idle time is not saved up for a burst.
         start_time = max(self._next_step_time, time.monotonic() - _STEP_SECONDS)
@@ -228,9 +229,12 @@ class IoScheduler:
         self._condition.notify_all()
 
     def _count_active_steps(self, change: int) -> None:
-        now = time.monotonic()
+        now = end_time = time.monotonic()
+        if self._waiting_steps:
+            # A step that is overdue waits for a CPU. The window omits that time, which would pass for a saturated disk.
+            end_time = min(now, self._next_step_time + _STEP_SECONDS)
         if self._active_count:
-            self._window_seconds += now - self._active_time
+            self._window_seconds += max(0, end_time - self._active_time)
         self._active_time, self._active_count = now, self._active_count + change
         if self._active_count:
             self._is_active.set()
