@@ -31,6 +31,9 @@ The requests of a fatal batch also wait for the new process, for up to 30 s, and
 | Refuse the batch | 3 to 5 | 2.4 to 4.8 s | 757 to 1,641 |
 | Hold the batch | 3 to 4 | 2.9 to 5.8 s | 703 to 1,153 |
 
+A crash also gave 500 to a valid request that had a concurrent call to itself, such as a long one beside a short one. The process now marks the predictions that overlap.
+Their requests get 503, which a client repeats, and 500 only if one of their inputs was in another fatal call within 60 s, and has not been scored since.
+
 ## Why it remains
 
 The first crash in a shared batch names no input, and naming it takes a new process. The SDK hedges after 50 ms, long before that.
@@ -38,7 +41,7 @@ The first crash in a shared batch names no input, and naming it takes a new proc
 | Option | Why not |
 |---|---|
 | 500 for the whole batch | It fails valid requests for good. |
-| 500 for the last request that is left, without a second crash | A long request or a stalled batch that ran beside them may have caused the crash. Such a call still gets 500 itself, if it has one request. |
+| 500 for the last request that is left, without a second crash | A long request or a stalled batch that ran beside them may have caused the crash. |
 | Fork each scoring process from a loaded one | OpenMP and CUDA do not survive a fork, and a plug-in's constructor may have started them. |
 | A spare process | It doubles the plug-in's memory, and hides only the first of the two crashes. |
 
@@ -47,12 +50,14 @@ A call that hangs with the GIL still blocks the others until its timeout.
 ## Cost
 
 A client that does not repeat requests now causes two crashes with one input in a shared batch, instead of one.
+An input that crashes beside another call needs a second crash on that predictor for its 500. A valid request still gets 500 if it runs beside two crashes in a row.
 
 ## Tests
 
 - `tests/services/test_predictor_plug_ins.py::test_crash_in_a_shared_batch_fails_only_its_own_request`
 - `tests/services/test_predictor_plug_ins.py::test_repeated_request_that_crashed_a_shared_batch_gets_500`
 - `tests/services/test_predictor_plug_ins.py::test_isolated_requests_do_not_run_beside_later_ones`
+- `tests/services/test_predictor_plug_ins.py::test_crash_beside_another_call_gives_500_only_to_a_repeated_input`
 - `tests/services/test_predictor_plug_ins.py::test_short_requests_overtake_a_call_that_hangs`
 
 Expected to fail:

@@ -19,7 +19,14 @@ from expunge.models.base import TextsWithFeatures, count_inputs, pack_texts, sel
 from expunge.models.pins import add_pin
 from expunge.services.plug_ins import serving_process
 from expunge.services.plug_ins.serving_messages import decode_inputs, encode_inputs
-from expunge.services.predictor import ensemble_loader, remote_ensembles, scoring_queue, server, versions
+from expunge.services.predictor import (
+    ensemble_loader,
+    remote_ensembles,
+    scoring_queue,
+    server,
+    suspect_inputs,
+    versions,
+)
 from tests.services.test_predictor_versions import isolate_shared_models  # noqa: F401
 from tests.support.fake_serving import FakeControlPlane, create_config, encode_request, read_response, start_predictor
 from tests.support.model_plugins import ByteModel
@@ -290,6 +297,33 @@ async def test_isolated_requests_do_not_run_beside_later_ones(tmp_path, monkeypa
         await asyncio.sleep(0.2)
         (tmp_path / "unblocked").touch()
         assert (await batch, (await later_request).status) == ([200, 500, 200], 500)
+
+
+async def send_concurrent_requests(running, directory, blocked_texts, fatal_texts):
+    """Return the statuses of both requests. The second crashes the process while the first is in a call."""
+    await wait_for_scores(running)
+    (directory / "blocked").unlink(missing_ok=True)
+    blocked_request = asyncio.create_task(running.predict_texts(blocked_texts))
+    await wait_until((directory / "blocked").exists)
+    fatal_reply = await running.predict_texts(fatal_texts)
+    return (await blocked_request).status, fatal_reply.status
+
+
+@pytest.mark.parametrize(("blocked_count", "fatal_count"), [(2, 1), (1, 2)], ids=["long", "short"])
+async def test_crash_beside_another_call_gives_500_only_to_a_repeated_input(
+    tmp_path, monkeypatch, blocked_count, fatal_count
+):
+    monkeypatch.setattr(remote_ensembles, "MIN_SCORING_TIMEOUT_SECONDS", 600)
+    monkeypatch.setattr(suspect_inputs, "RETENTION_SECONDS", 600)
+    monkeypatch.setattr(scoring_queue.ScoringQueue, "_get_long_seconds", lambda _: 0)  # Two inputs are a long request.
+    blocked_texts, fatal_texts = ["block"] * blocked_count, ["crash"] * fatal_count
+    async with start_predictor(tmp_path, create_plug_in_config(tmp_path)) as running:
+        assert await send_concurrent_requests(running, tmp_path, blocked_texts, fatal_texts) == (503, 503)
+        await wait_for_scores(running)
+        (tmp_path / "unblocked").touch()
+        assert (await running.predict_texts(blocked_texts)).status == 200
+        (tmp_path / "unblocked").unlink()
+        assert await send_concurrent_requests(running, tmp_path, blocked_texts, fatal_texts) == (503, 500)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/serving-fatal-input-restarts-plug-in.md")

@@ -47,6 +47,10 @@ class FatalCallError(PlugInError):
     """The plug-in's process has crashed during this call, or was killed because this call timed out."""
 
 
+class ConcurrentCrashError(FatalCallError):
+    """The process has crashed during this call, but a concurrent prediction may have been the cause."""
+
+
 class TimeoutBackoff:
     """Doubles the timeouts after each timeout, because a kill discards the progress of a slow, lazy initialization."""
 
@@ -65,6 +69,7 @@ class TimeoutBackoff:
 class _RunningCall:
     name: str
     remaining_seconds: float
+    has_concurrent_prediction: bool = False
 
 
 class ServingProcess(PlugInProcess):
@@ -116,6 +121,9 @@ class ServingProcess(PlugInProcess):
         if not self.is_running():
             raise PlugInUnavailableError(self.end_reason)
         self._calls.add(call := _RunningCall(name, timeout_seconds))
+        if len(scoring_calls := [item for item in list(self._calls) if item.name == "compute_scores"]) > 1:
+            for item in scoring_calls:
+                item.has_concurrent_prediction = True
         try:
             with self._close_on_error():
                 channel = self._take_channel()
@@ -129,7 +137,8 @@ class ServingProcess(PlugInProcess):
             raise PlugInUnavailableError(self.end_reason) from None
         except PlugInError as error:
             self.end_reason = str(error)
-            raise FatalCallError(self.end_reason) from None
+            error_type = ConcurrentCrashError if call.has_concurrent_prediction else FatalCallError
+            raise error_type(self.end_reason) from None
         finally:
             self._calls.remove(call)
         self._idle_channels.append(channel)

@@ -22,7 +22,7 @@ from expunge.errors import ExpungeError, NoCleanModelError, NotFoundError, Unava
 from expunge.models.base import Array
 from expunge.models.kernels.decisions import decide_labels
 from expunge.services.clock import read_lease_clock
-from expunge.services.plug_ins.serving_process import FatalCallError
+from expunge.services.plug_ins.serving_process import ConcurrentCrashError, FatalCallError, PlugInUnavailableError
 from expunge.services.predictor.metrics import PredictorMetrics
 from expunge.services.predictor.plug_in_host import PinnedEnsemble
 from expunge.services.predictor.refusals import TYPICAL_REQUEST_SECONDS, RefusalPacer
@@ -226,6 +226,12 @@ class ScoringQueue:
             return UnpromotedEnsembleError(f"ensemble {loaded.served.ensemble_name} cannot answer: {error}")
         return error
 
+    def _record_fatal_call(self, loaded: LoadedEnsemble, inputs: list[Any], error: FatalCallError) -> ExpungeError:
+        """Return the error for a request with `inputs`. It is retryable while another call may have been the cause."""
+        is_cause = not isinstance(error, ConcurrentCrashError) or self._suspect_inputs.contains_any(inputs)
+        self._suspect_inputs.add_inputs(inputs)
+        return error if is_cause else self._convert_error(loaded, PlugInUnavailableError(str(error)))
+
     def _get_batch_seconds(self) -> float:
         min_seconds = MAX_INLINE_SECONDS if self._scorer.has_quick_calls() else MIN_THREAD_BATCH_SECONDS
         return max(min_seconds, BATCH_CALL_COUNT * self._scorer.call_seconds)
@@ -323,7 +329,7 @@ class ScoringQueue:
             pinned_version = self._loader.pin_version()
             scores = await self._run_batch(loaded, inputs, body_bytes)
             if isinstance(scores, FatalCallError):
-                self._suspect_inputs.add_inputs(inputs)
+                scores = self._record_fatal_call(loaded, inputs, scores)
                 if _count_requests(groups) > 1:
                     self._loader.unpin_version(pinned_version)
                     self._isolation_tasks.add(task := self._tasks.create_task(self._isolate_requests(groups)))
@@ -459,8 +465,11 @@ class ScoringQueue:
         inputs = request.group.inputs[start_index : start_index + input_count]
         body_bytes = len(inputs) * request.bytes_per_input
         scores = await self._run_batch(loaded, inputs, body_bytes, is_cached)
+        if isinstance(scores, FatalCallError):
+            return self._record_fatal_call(loaded, inputs, scores)
         if isinstance(scores, ExpungeError):
             return scores
+        self._suspect_inputs.discard_inputs(inputs)
         request.chunk_scores.append(scores)
         request.scored_count += len(scores)
         return None
