@@ -7,6 +7,8 @@ from contextlib import suppress
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
+import pytest
+
 from expunge.errors import OverloadedError
 from expunge.protocol import ReleasePin
 from expunge.services.gateway import query_limiter, routes, shards
@@ -58,6 +60,27 @@ async def test_unsent_exports_are_bounded(monkeypatch):
         for _ in range(24):
             responses.append(await routes.CoreRoutes.export_shard(core_routes, None))
     assert 0 < len(responses) * REPLY_BYTES <= MAX_UNSENT_BYTES
+
+
+@pytest.mark.xfail(strict=True, raises=OverloadedError, reason="journal/bugs/frozen-export-reader-blocks-exports.md")
+async def test_frozen_reader_of_a_large_export_does_not_block_a_small_one(monkeypatch):
+    monkeypatch.setattr(query_limiter, "MAX_WAIT_SECONDS", 0)
+    limiter, is_frozen = QueryLimiter("exports", routes.MAX_CONCURRENT_EXPORTS, 1024**4), asyncio.Event()
+
+    async def send_message(message):
+        is_frozen.set()
+        await asyncio.Event().wait()
+
+    large_reply = memoryview(bytes(query_limiter.MAX_UNSENT_BYTES + 1))
+    response = await limiter.build_response(AsyncMock(return_value=large_reply), "text/plain")
+    connection = asyncio.create_task(response({"type": "http"}, asyncio.Event().wait, send_message))
+    await is_frozen.wait()
+    try:
+        response = await limiter.build_response(AsyncMock(return_value=memoryview(b"reply")), "text/plain")
+    finally:
+        connection.cancel()
+        await asyncio.wait([connection])
+    assert response.status_code == 200
 
 
 async def test_pin_that_is_granted_after_its_cancellation_is_released():
