@@ -262,15 +262,14 @@ before the split into subpackages.
 - [A backup from before a retrain identifies the erased user](bugs/backup-identifies-untrained-erasure.md)
 - [A dead letter keeps its user's data after the erasure](bugs/dead-letters-keep-erased-data.md)
 - [Erased users outlast `--keep-days` while backups fail](bugs/failing-backups-keep-erased-users.md)
+- [A frozen reader of a very large export gives other exports 429](bugs/frozen-export-reader-blocks-exports.md)
 - [On Kubernetes, a plug-in that exhausts the memory limit kills its whole node](bugs/helm-plug-in-memory-kills-node.md)
 - [The correction of a record that is numbered 0 is refused](bugs/ingest-refuses-correction-of-record-0.md)
-- [On a Python without `lzma`, three large ensembles end every leader](bugs/leader-needs-lzma.md)
 - [One new machine beside an unmounted archive founds its cluster again](bugs/new-machine-misses-unmounted-archive.md)
 - [Behind nginx, a long request whose second gateway freezes too waits for an hour](bugs/nginx-second-freeze-holds-request.md)
 - [A plug-in's undeclared file changes, and one version gives two scores](bugs/plug-in-undeclared-file-changes-scores.md)
 - [A restore revives erased users while `archive_pointer_missing` lasts](bugs/restore-misses-archive-without-pointer.md)
 - [Predictions stop if grantors restart while no leader can commit](bugs/serving-restarted-grantors.md)
-- [One node that is short of CPU time holds back every purge for minutes](bugs/store-pacing-holds-purges-on-starved-cpus.md)
 - [On a slow link, models and new writes leave repair too little](bugs/store-slow-link-starves-repair.md)
 - [One slow link delays the whole sums of every node](bugs/sums-wait-for-slow-link.md)
 
@@ -578,6 +577,7 @@ No program can decide these cases. Each entry has the argument.
 - [A leader that accepts no new connections keeps leading](bugs/leader-accepts-no-new-connections.md)
 - [Two controllers that cannot do the work alternate as leader](bugs/leader-alternates-across-cut-link.md)
 - [A running leader does not notice another writer in its archive](bugs/leader-misses-second-archive-writer.md)
+- [On a Python without `lzma`, three large ensembles end every leader](bugs/leader-needs-lzma.md)
 - [A ledger that is slow for everybody costs the leader its term](bugs/leader-resigns-for-a-slow-ledger.md)
 - [After hundreds of medium lists, each leader stalls and is deposed](bugs/leader-stalls-on-purged-lists.md)
 - [Queued status requests overload each new leader](bugs/leader-status-backlog.md)
@@ -905,6 +905,7 @@ No program can decide these cases. Each entry has the argument.
 - [A build or checkpoints take the disk reserve, and a full bucket is never swept](bugs/store-full-space-stops-purges.md)
 - [Under ingest, repairs and purges fall minutes behind after a fault](bugs/store-ingest-starves-repair-and-sweeps.md)
 - [A disk that is mounted under a running store can get a new id](bugs/store-overwrites-id-of-mounted-disk.md)
+- [One node that is short of CPU time holds back every purge for minutes](bugs/store-pacing-holds-purges-on-starved-cpus.md)
 - [The scrub of the objects reads the page cache](bugs/store-scrub-reads-page-cache.md)
 - [On a slow link, a replaced node's trainers delay its readiness](bugs/store-trainers-delay-catch-up.md)
 - [Bulk writes almost stopped on a disk whose syncs vary](bugs/stores-rate-decay.md)

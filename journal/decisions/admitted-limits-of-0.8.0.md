@@ -4,7 +4,7 @@ Model-run readings of 0.8.0 listed every bug and limit that its journal admitted
 This table has the state of each in 0.9.0: first losses, wrong answers and leaks, then crashes, outages and checks.
 
 A **limit** has the argument that no fix is possible. An **open** bug is in [the known issues](../../docs/known-issues.md). **Not examined** means that nobody has reproduced, fixed or excluded it.
-Of the 111 rows, 64 are fixed, 13 open, 21 limits and 11 not examined, and 2 did not happen.
+Of the 111 rows, 65 are fixed, 12 open, 21 limits and 11 not examined, and 2 did not happen.
 
 | Subject | Verdict | Evidence |
 |---|---|---|
@@ -59,7 +59,7 @@ Of the 111 rows, 64 are fixed, 13 open, 21 limits and 11 not examined, and 2 did
 | An unpromoted plug-in stops a predictor | Fixed | [Entry](../bugs/serving-candidate-crashes-predictor.md). |
 | A deposed leader raises `IndexError` | Fixed | [Entry](../bugs/deposed-leader-crashes-on-batch.md). |
 | Three large ensembles end every leader | Fixed | [Entry](../bugs/leader-transaction-limit-with-clock-ids.md). |
-| The same on a Python without `lzma` | Open | [Entry](../bugs/leader-needs-lzma.md). [Expected failure](../../tests/storage/metadata/test_largest_version.py). |
+| The same on a Python without `lzma` | Fixed | [Entry](../bugs/leader-needs-lzma.md). |
 | An outdated trainer ends every leader | Fixed | [Entry](../bugs/upgrade-old-worker-crashes-leaders.md). |
 | A damaged version header, or a library's exception, ends a gateway | Fixed | [The header](../bugs/gateway-damaged-version-header.md), and [the exception](../bugs/gateway-exits-on-library-exception.md). |
 | Every trainer holds a whole wave in private memory | Fixed | [Entry](../bugs/trainers-hold-wave-in-private-memory.md). |
