@@ -95,11 +95,23 @@ class EnsembleDefinition(Struct, frozen=True, array_like=True):
     thresholds: tuple[tuple[str, float], ...] = ()
     # A founding plug-in is promoted before its checks. Until they pass or are waived, `check_error` stops predictions.
     must_pass_checks: bool = False
+    # An unpin has requested the checks again. The failure in `check_error` counts until they have ended.
+    are_checks_repeated: bool = False
 
     def get_thresholds(self, default_threshold: float) -> dict[str, float]:
         """Return the threshold of each of `label_names` in their order, or else that of the one output "label"."""
         names, thresholds = self.specification.ensemble.label_names or ("label",), dict(self.thresholds)
         return {name: thresholds.get(name, default_threshold) for name in names}
+
+    @property
+    def has_pending_checks(self) -> bool:
+        """Meaningful only for a plug-in."""
+        return self.check_error is None or self.are_checks_repeated
+
+    @property
+    def is_rejected(self) -> bool:
+        """Whether predictors must refuse to score with this ensemble."""
+        return self.must_pass_checks and bool(self.check_error)
 
     @property
     def is_ready(self) -> bool:

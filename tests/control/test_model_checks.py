@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from expunge import protocol
 from expunge.catalog import DEFAULT_ENSEMBLE_ID, DEFAULT_ENSEMBLE_NAME, ModelFingerprint
 from expunge.config import ModelConfig, ServingConfig
+from expunge.control.status.summary import create_status
 from expunge.errors import ConflictError, PromotionPendingError
 from tests.control.test_ensembles import SPECIFICATION, create_ensemble, finish_jobs
 from tests.support.control import TICK_SECONDS, ControlDriver
@@ -84,3 +85,32 @@ def test_check_that_the_previous_release_stored_after_a_kill_is_repeated(reason,
     for _ in range(20):
         driver.advance_time(TICK_SECONDS)
     assert driver.machine.shards.catalog.get_ensemble(None).check_error == (None if is_repeated else error)
+
+
+@pytest.mark.parametrize("next_error", ["it fails again", ""])
+def test_failure_counts_until_the_checks_that_an_unpin_repeats_have_ended(next_error):
+    def get_ensemble():
+        return driver.machine.shards.catalog.get_ensemble(None)
+
+    driver = ControlDriver(model=ModelConfig("package:Model"))
+    driver.replace_leader()
+    driver.run_iteration(protocol.PinModel(DEFAULT_ENSEMBLE_ID, "serving", FINGERPRINT))
+    driver.run_iteration(protocol.ReportModelCheck(DEFAULT_ENSEMBLE_ID, "it fails", FINGERPRINT))
+    driver.run_iteration(protocol.UnpinEnsemble(DEFAULT_ENSEMBLE_NAME))
+    driver.replace_leader()
+    status = create_status(driver.machine, "node-0", 0)
+    assert "model_nonconforming" in [problem.code for problem in status.problems]
+    assert status.ensembles[0].has_pending_checks
+    # Predictors refuse such a version. Without a serving pin they could not load it, so erasures would wait.
+    assert (get_ensemble().is_rejected, get_ensemble().serving_pin) == (True, FINGERPRINT)
+    driver.run_iteration(protocol.ReportModelCheck(DEFAULT_ENSEMBLE_ID, next_error, FINGERPRINT))
+    assert (get_ensemble().check_error, get_ensemble().has_pending_checks) == (next_error, False)
+    assert get_ensemble().serving_pin == (FINGERPRINT if next_error else None)
+
+
+def test_promotion_waits_for_the_checks_that_an_unpin_repeats():
+    ensemble_id = build_plug_in_ensemble(driver := ControlDriver())
+    driver.run_iteration(protocol.ReportModelCheck(ensemble_id, "it fails", FINGERPRINT))
+    driver.run_iteration(protocol.UnpinEnsemble("second"))
+    with pytest.raises(PromotionPendingError, match="still being checked"):
+        driver.run_iteration(protocol.PromoteEnsemble("second"))

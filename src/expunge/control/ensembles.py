@@ -124,7 +124,7 @@ class EnsembleManager:
         if not ensemble.is_ready:
             raise ConflictError(f"ensemble {name} is still being built; `expunge ensemble list` shows its progress")
         needs_checks = requires_checks(ensemble.specification, self._config)
-        if needs_checks and ensemble.check_error:
+        if needs_checks and ensemble.check_error and not ensemble.has_pending_checks:
             raise ConflictError(
                 f"in ensemble {name}, {ensemble.check_error}. If the cause has ended, `expunge ensemble unpin {name}`"
                 " repeats the checks. To promote it anyway, set [serving] allow_nonconforming_model = true on the nodes"
@@ -144,7 +144,7 @@ class EnsembleManager:
                 f"only {voter_count} of the {nonempty_count} shards of ensemble {name} vote, and min_voting_share"
                 f" requires {floor_count}; repeat the promotion once they are retrained"
             )
-        if needs_checks and ensemble.check_error is None:
+        if needs_checks and ensemble.has_pending_checks:
             # A gateway repeats the request for longer after this error than after EnsembleBusyError.
             raise PromotionPendingError(
                 f"the plug-in of ensemble {name} is still being checked; repeat the promotion once `expunge ensemble"
@@ -186,7 +186,11 @@ class EnsembleManager:
         ensemble = self._shards.catalog.get_ensemble(request.name)
         self.history.check_revision(request.revision, ensemble.name)
         self.history.record_change(ensemble.name)
-        self._update_ensemble(replace(ensemble, training_pin=None, serving_pin=None, check_error=None), "unpin")
+        # No predictor pins a rejected plug-in, and none loads a version without a pin, so erasures would wait.
+        serving_pin = ensemble.serving_pin if ensemble.is_rejected else None
+        check_error = ensemble.check_error or None
+        ensemble = replace(ensemble, check_error=check_error, are_checks_repeated=bool(check_error))
+        self._update_ensemble(replace(ensemble, training_pin=None, serving_pin=serving_pin), "unpin")
 
     def set_thresholds(self, request: SetThresholds) -> None:
         ensemble = self._shards.catalog.get_ensemble(request.name)
@@ -202,8 +206,15 @@ class EnsembleManager:
 
     def record_model_check(self, request: ReportModelCheck) -> None:
         ensemble = add_pin(self._get_ensemble(request.ensemble_id), "training", request.fingerprint)
-        must_pass_checks = ensemble.must_pass_checks and bool(request.error)
-        self._update_ensemble(replace(ensemble, check_error=request.error, must_pass_checks=must_pass_checks))
+        completes_unpin = ensemble.is_rejected and ensemble.are_checks_repeated and not request.error
+        ensemble = replace(
+            ensemble,
+            serving_pin=None if completes_unpin else ensemble.serving_pin,
+            check_error=request.error,
+            must_pass_checks=ensemble.must_pass_checks and bool(request.error),
+            are_checks_repeated=False,
+        )
+        self._update_ensemble(ensemble, "unpin" if completes_unpin else None)
 
     def _get_ensemble(self, ensemble_id: int) -> EnsembleDefinition:
         if (ensemble := self._shards.catalog.find_ensemble(ensemble_id)) is None:

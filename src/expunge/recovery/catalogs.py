@@ -72,8 +72,7 @@ def _merge_ensemble(target: EnsembleDefinition, candidates: list[_Candidate]) ->
             if pin := get_pin(other, role):
                 pinned = add_pin(pinned, role, pin)
     if (pinned.training_pin, pinned.serving_pin) != (target.training_pin, target.serving_pin):
-        target = replace(
-            target, training_pin=pinned.training_pin, serving_pin=pinned.serving_pin, check_error=pinned.check_error
-        )
+        target = replace(target, training_pin=pinned.training_pin, serving_pin=pinned.serving_pin)
+        target = replace(target, check_error=pinned.check_error, are_checks_repeated=pinned.are_checks_repeated)
     revisions = SettingRevisions(target.id, latest.revisions.thresholds, unpin_revision)
     return _Candidate(replace(target, thresholds=latest.ensemble.thresholds), revisions)

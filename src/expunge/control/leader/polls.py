@@ -224,7 +224,7 @@ def _find_unchecked_ensemble(
     machine: ControlMachine, plug_ins: list[EnsembleDefinition], trainer_id: str
 ) -> EnsembleDefinition | None:
     """The oldest trainers check one ensemble each, those of nodes first. A check that hangs delays no newer one."""
-    if not (unchecked := [ensemble for ensemble in reversed(plug_ins) if ensemble.check_error is None]):
+    if not (unchecked := [ensemble for ensemble in reversed(plug_ins) if ensemble.has_pending_checks]):
         return None
     trainers, checked_ensembles = machine.trainers.trainers.values(), {}
     for ensemble in unchecked:

@@ -32,7 +32,7 @@ def create_ensemble_status(machine: ControlMachine, ensemble: EnsembleDefinition
         record_count=rows.sum_column("record_count"),
         specification=ensemble.specification,
         error=next((shard.error for shard in rows.select_shards("has_error")), model_error),
-        has_pending_checks=is_plug_in(ensemble.specification) and ensemble.check_error is None,
+        has_pending_checks=is_plug_in(ensemble.specification) and ensemble.has_pending_checks,
         thresholds=ensemble.get_thresholds(machine.config.serving.threshold),
     )
 
@@ -91,7 +91,8 @@ def list_ensemble_problems(machine: ControlMachine) -> Iterator[Problem]:
             else:
                 yield create_problem("ensemble_failing", f"{error}.")
         if ensemble.check_error:
-            yield create_problem("model_nonconforming", f"In ensemble {ensemble.name}, {ensemble.check_error}.")
+            note = " The checks are being repeated." if ensemble.are_checks_repeated else ""
+            yield create_problem("model_nonconforming", f"In ensemble {ensemble.name}, {ensemble.check_error}.{note}")
         if message := _describe_missing_base(machine, ensemble):
             yield create_problem("copies_missing", message)
         if shards[0].is_promoted:

@@ -53,12 +53,8 @@ class _StartedProcess(NamedTuple):
     state: ServingState
 
 
-def _is_rejected(definition: EnsembleDefinition) -> bool:
-    return definition.must_pass_checks and bool(definition.check_error)
-
-
 def _check_conformance(definition: EnsembleDefinition) -> None:
-    if _is_rejected(definition):
+    if definition.is_rejected:
         raise InvalidInputError(
             f"{definition.check_error}. If the cause has ended, `expunge ensemble unpin {definition.name}` repeats the"
             " checks. Otherwise, create and promote an ensemble with a corrected plug-in, or set [serving]"
@@ -135,7 +131,7 @@ class PlugInHost:
             self._ensembles.add(remote)
 
     def compute_scores(self, ensemble: "PinnedEnsemble", inputs: Inputs) -> Array:
-        if _is_rejected(ensemble.definition):  # Such a version is still loaded, so that no erasure waits for a lease.
+        if ensemble.definition.is_rejected:  # Such a version is still loaded, so that no erasure waits for a lease.
             raise PlugInUnavailableError("the plug-in has failed its conformance checks")
         started = self._started
         if self.can_serve(ensemble.definition, ensemble.catalog):
