@@ -428,6 +428,7 @@ No program can decide these cases. Each entry has the argument.
 - [The fault harness plants no bug in a worker](bugs/harness-workers-lack-planted-bugs.md)
 - [A failed backup counts as recent, a corrected clock stops audits, and a failed audit raises no alert](bugs/health-backups-audits-and-clock-errors.md)
 - [An outage of the archive is reported as damage, or as a member's missing mount](bugs/health-blames-archive-in-outage.md)
+- [A cancelled copy job leaves `jobs_failing`, and a successful one hides another job's error](bugs/health-cancelled-copy-stays-failing.md)
 - [Objects on a draining store were reported as lost](bugs/health-draining-objects-reported-lost.md)
 - [A cut link between two followers is `healthy`, and the leader's node may stop](bugs/health-misses-link-between-followers.md)
 - [Ledgers that cannot write are `healthy`](bugs/health-misses-unwritable-ledger.md)
@@ -644,6 +645,7 @@ No program can decide these cases. Each entry has the argument.
 - [An attribute in a slot gives one version two scores](bugs/models-slot-attribute-changes-scores.md)
 - [Resetting a module's table gives wrong scores beside state that is not watched](bugs/models-table-reset-keeps-unwatched-state.md)
 - [A PyTorch module on two threads failed every audit](bugs/models-torch-threads-fail-audits.md)
+- [After `ensemble unpin`, a plug-in that has failed its checks is served, and the cluster is `healthy`](bugs/models-unpin-forgets-failed-checks.md)
 - [A view of a module's buffer keeps the first voter's values](bugs/models-view-of-buffer-goes-stale.md)
 - [A new objects directory vacates a member's seat, and predictions stop](bugs/new-objects-directory-vacates-seat.md)
 - [Behind nginx, `predict` and `evaluate` could not reach a predictor](bugs/nginx-commands-cannot-predict.md)

@@ -126,6 +126,13 @@ def _record_applied_cutoff(record: ShardRecord, cutoff_day: int) -> None:
     record.trained_cutoff_day = cutoff_day
 
 
+def _clear_copy_failure(shard: Shard) -> None:
+    """Call this when a copy job has succeeded, or none will run again. The failures of other jobs stay reported."""
+    backoff = shard.backoffs.pop("copy", None)
+    if backoff and backoff.last_failure_time > -math.inf and not shard.is_training_retried:
+        shard.error = None
+
+
 def _may_follow_outage(shard: Shard) -> bool:
     """Return whether the train jobs of `shard` may have failed only in an outage, which has ended during its reset.
 
@@ -199,6 +206,8 @@ class ShardTransitions:
         if shard.needs_read_check != is_due:
             shard.needs_read_check = is_due
             self.changed_shards[shard] = None
+            if not shard.needs_copy_job:
+                _clear_copy_failure(shard)
 
     def set_promotion_pending(self, shards: Iterable[Shard], is_pending: bool) -> None:
         for shard in shards:
@@ -481,6 +490,8 @@ class ShardTransitions:
             self._shards.pending_copy_counts.subtract(removed_ids)
             shard.record.copy_target_ids = tuple(key for key in target_ids if key not in removed_ids)
             self._save_shard(shard)
+            if not shard.needs_copy_job:
+                _clear_copy_failure(shard)
             for key in removed_ids:
                 if not self._shards.pending_copy_counts[key]:  # The build can train.
                     self.changed_shards.update(dict.fromkeys(self._shards.by_ensemble.get(key, ())))
@@ -489,8 +500,7 @@ class ShardTransitions:
         """The caller commits the job's batches."""
         self.remove_copy_targets(shard, [target.id for target in attempt.job.copy_targets])
         shard.needs_read_check, shard.copied_attempt_id = False, attempt.job.attempt_id
-        shard.backoffs.pop("copy", None)
-        shard.error = None
+        _clear_copy_failure(shard)
         self.close_attempt(shard)
 
     def abandon_results(self, shards: list[Shard]) -> None:
@@ -552,6 +562,8 @@ class ShardTransitions:
         self._count_node_failure(shard, attempt)
         shard.last_node_name = ""
         self._abandon_attempt(shard, attempt)
+        if attempt.job.kind == "copy" and not shard.needs_copy_job:  # It was cancelled while it ran.
+            _clear_copy_failure(shard)
 
     def _record_training_failure(self, shard: Shard, attempt: Attempt, now: float, is_transient: bool) -> None:
         """Resets alternate with train jobs, so that a stream of erasures cannot keep a repaired shard from training.

@@ -244,3 +244,47 @@ def test_hung_unpromoted_job_delays_a_purge_by_one_fixed_timeout_and_later_ones_
         assert driver.get_state(erasure_id) == "purged"
     run_jobs(driver, 600, lambda job: True, step_seconds=5)
     assert not any(shard.needs_model for shard in driver.machine.shards)
+
+
+@pytest.mark.parametrize("is_running", [False, True], ids=["after its failure", "before its failure"])
+def test_cancelled_read_check_leaves_no_error(is_running):
+    driver = create_driver()
+    erase_user(driver, 5, 2)
+    run_jobs_beside_stores(driver, 150, lambda job: job.snapshot.shard_index in (3, UNPROMOTED_INDEX))
+    shard = driver.machine.shards[3]
+    assert (shard.needs_read_check, shard.error) == (True, "unreadable")
+    jobs = [job for job in driver.list_jobs() if job.snapshot.shard_index == 3]
+    reports = [protocol.FailJob(jobs[0].attempt_id, "unreadable", True), protocol.DeleteEnsemble(1)]
+    for report in reports[::-1] if is_running else reports:
+        driver.run_iteration(report)
+        if isinstance(report, protocol.DeleteEnsemble):
+            driver.advance_time(2)
+    assert (shard.needs_read_check, shard.error) == (False, None)
+
+
+def test_cancelled_copy_leaves_no_error():
+    driver = ControlDriver()
+    create_ensemble(driver)
+    run_jobs_beside_stores(driver, 10, lambda job: job.snapshot.shard_index == 3)
+    assert driver.machine.shards[3].error == "unreadable"
+    driver.run_iteration(protocol.DeleteEnsemble(1))
+    run_jobs_beside_stores(driver, 10, lambda job: job.snapshot.shard_index == 3)
+    assert driver.machine.shards[3].error is None
+
+
+def test_copy_keeps_the_error_of_a_failing_training():
+    driver = ControlDriver()
+    driver.erase(3)
+    run_jobs(driver, 2, fail_training(3, is_transient=True))
+    create_ensemble(driver)
+    shard = driver.machine.shards[3]
+    for _ in range(20):
+        for job in driver.list_jobs():
+            driver.run_iteration(
+                create_copy_result(job) if job.kind == "copy" else protocol.FailJob(job.attempt_id, "failure", True)
+            )
+            assert shard.error == "failure"
+        if not shard.record.copy_target_ids:
+            break
+        driver.advance_time(0.5)
+    assert shard.copied_attempt_id

@@ -347,6 +347,10 @@ class Shard:
         return self.get_backoff("train").last_failure_time > -math.inf
 
     @property
+    def needs_copy_job(self) -> bool:
+        return self.needs_read_check or bool(self.record.copy_target_ids)
+
+    @property
     def is_expiring(self) -> bool:
         return self.record.trained_cutoff_day < self.record.cutoff_day
 
