@@ -41,6 +41,8 @@ Rejected, without a trial:
 | Never | 125 | 0 | 1 | 114 | 114 | 0; 0 |
 | Never | 5 | 0 | 1 | 4.3 | 4.2 | 0; 0 |
 
+A real cluster of three nodes on a fast disk did not show the bug. With one store suspended as in the first row, and 2 MB/s of ingest, five small waves were purged in 4 to 8 s both before and after.
+
 ## Cost
 
 A node with both a starved CPU and a saturated disk now runs closer to the disk's limit, so a tenth of its small writes can wait 0.13 s. The fix was not run on a starved virtual machine.
