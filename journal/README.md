@@ -331,6 +331,7 @@ No program can decide these cases. Each entry has the argument.
 - [A backup succeeds without the unread records](bugs/backup-omits-unread-records.md)
 - [A restore needs the plug-in of a deleted ensemble](bugs/backup-restore-needs-deleted-plug-in.md)
 - [The benchmark passed its check of predictions only with a third attempt](bugs/benchmark-allows-third-attempt.md)
+- [The benchmarks' clients avoided slow servers, and so could pass runs that 0.7.0 would fail](bugs/benchmark-clients-avoid-slow-servers.md)
 - [The load generator did not recover from a lost zone](bugs/benchmark-load-never-recovers.md)
 - [The recall check of a wave fails on a busy machine](bugs/benchmark-recall-reference-has-later-records.md)
 - [A copy of a 0.1.0 directory on other ports swept the stopped original's bucket](bugs/bucket-copy-of-a-stopped-released-cluster.md)

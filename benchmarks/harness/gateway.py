@@ -1,39 +1,28 @@
 """A gateway client that records when it sent each erasure and when it saw each state.
 
-It speaks HTTP itself, so that the SDK's polling and retry intervals are no part of a measurement. It hedges the same
-requests as the SDK, but only once a gateway has also failed a liveness probe, so it never fails over sooner.
+It speaks HTTP itself, so that the SDK's polling and retry intervals are no part of a measurement.
 Times are nanoseconds on CLOCK_MONOTONIC.
 """
 
 import asyncio
-import functools
 import itertools
 import os
 import ssl
 import time
-from collections.abc import Awaitable, Callable, Container, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass, field
-from typing import NamedTuple, Self, TypeVar
+from typing import Self, TypeVar
 
 import aiohttp
 import msgspec
 
 from benchmarks.harness.clusters import Endpoints
 from expunge.api import ClusterStatus, ErasureInfo, Prediction, PredictorList
-from expunge.client.failover import PROBE_TIMEOUT_SECONDS
-from expunge.client.gateways import HEDGE_DELAY_SECONDS, MAX_CONCURRENT_ATTEMPTS
 from expunge.formats import ERASURE_STATES, ErasureState
 
 LONG_POLL_SECONDS = 10
 MAX_RETRY_SECONDS = 120
 Body = TypeVar("Body")
-
-
-class Reply(NamedTuple):
-    base_url: str
-    # 503 also stands for a lost connection and a timeout.
-    status: int
-    body: bytes
 
 
 @dataclass
@@ -63,9 +52,6 @@ class GatewayClient:
         self.endpoints = endpoints
         self.retry_count = 0
         self._urls = itertools.cycle(endpoints.gateway_urls)
-        # The latest probe of each gateway, and the gateways whose last probe failed.
-        self._probes: dict[str, asyncio.Task[None]] = {}
-        self._unresponsive_urls: set[str] = set()
         # A lower bound of the cluster's clock minus the client's: no reply arrives before an event that it reports.
         self._clock_offset = -(2**63)
 
@@ -79,9 +65,6 @@ class GatewayClient:
         return self
 
     async def __aexit__(self, *exception: object) -> None:
-        for probe in self._probes.values():
-            probe.cancel()
-        await asyncio.gather(*self._probes.values(), return_exceptions=True)
         await self._session.close()
 
     async def request(
@@ -93,82 +76,29 @@ class GatewayClient:
         base_url: str | None = None,
         wait_seconds: int = 0,
         timeout_seconds: float = LONG_POLL_SECONDS + 5,
-        is_hedged: bool = False,
     ) -> bytes:
         """Return the body of a 2xx reply. A lost connection, a timeout, a 429 and a 503 are retried."""
         headers = {"Content-Type": "application/json", "Prefer": f"respond-async, wait={wait_seconds}"}
-        send = functools.partial(self._send_attempt, method, path, body, headers, timeout_seconds)
         deadline = time.monotonic() + MAX_RETRY_SECONDS
         while True:
-            url, status, reply = await (self._send_hedged(send) if is_hedged else send(base_url or self._select_url()))
+            url = (base_url or next(self._urls)) + path
+            try:
+                async with (
+                    asyncio.timeout(timeout_seconds),
+                    self._session.request(method, url, data=body, headers=headers) as response,
+                ):
+                    status, reply = response.status, await response.read()
+            except (aiohttp.ClientError, TimeoutError) as error:
+                status, reply = 503, repr(error).encode()
             if status < 300:
                 return reply
             if status not in (429, 503) or time.monotonic() > deadline:
-                raise RuntimeError(f"{method} {url}{path} failed: {status=}, {reply=}")
+                raise RuntimeError(f"{method} {url} failed: {status=}, {reply=}")
             self.retry_count += 1
             await asyncio.sleep(0.05)
 
-    async def _send_attempt(
-        self, method: str, path: str, body: bytes | None, headers: dict[str, str], timeout_seconds: float, url: str
-    ) -> Reply:
-        try:
-            async with (
-                asyncio.timeout(timeout_seconds),
-                self._session.request(method, url + path, data=body, headers=headers) as response,
-            ):
-                return Reply(url, response.status, await response.read())
-        except (aiohttp.ClientError, TimeoutError) as error:
-            return Reply(url, 503, repr(error).encode())
-
-    async def _send_hedged(self, send: Callable[[str], Awaitable[Reply]]) -> Reply:
-        """Return the first reply. Another attempt starts whenever the newest one's gateway is unresponsive."""
-        attempts: dict[str, asyncio.Task[Reply]] = {}
-        monitors: list[asyncio.Task[None]] = []
-        try:
-            while not (finished := [attempt for attempt in attempts.values() if attempt.done()]):
-                url = self._select_url(attempts)
-                self.retry_count += bool(attempts)
-                attempts[url] = asyncio.create_task(send(url))
-                can_hedge = len(attempts) < min(MAX_CONCURRENT_ATTEMPTS, len(set(self.endpoints.gateway_urls)))
-                monitors = [asyncio.create_task(self._wait_until_unresponsive(url))] if can_hedge else []
-                await asyncio.wait([*attempts.values(), *monitors], return_when=asyncio.FIRST_COMPLETED)
-            return finished[0].result()
-        finally:
-            for task in (*attempts.values(), *monitors):
-                task.cancel()
-
-    def _select_url(self, excluded_urls: Container[str] = ()) -> str:
-        """Return the next gateway in rotation. An unresponsive one is probed, and selected only if no other remains."""
-        for url in itertools.islice(self._urls, len(self.endpoints.gateway_urls)):
-            if url in self._unresponsive_urls:
-                self._start_probe(url)
-            elif url not in excluded_urls:
-                return url
-        return next(url for url in self._urls if url not in excluded_urls)
-
-    async def _wait_until_unresponsive(self, url: str) -> None:
-        while True:
-            await asyncio.sleep(HEDGE_DELAY_SECONDS)
-            await asyncio.shield(self._start_probe(url))
-            if url in self._unresponsive_urls:
-                return
-
-    def _start_probe(self, url: str) -> asyncio.Task[None]:
-        """All requests share one probe of a gateway."""
-        if url not in self._probes or self._probes[url].done():
-            self._probes[url] = asyncio.create_task(self._probe_gateway(url))
-        return self._probes[url]
-
-    async def _probe_gateway(self, url: str) -> None:
-        reply = await self._send_attempt("GET", "/health/live", None, {}, PROBE_TIMEOUT_SECONDS, url)
-        if reply.status == 503:
-            self._unresponsive_urls.add(url)
-        else:
-            self._unresponsive_urls.discard(url)
-            await asyncio.sleep(PROBE_TIMEOUT_SECONDS)  # This limits the rate of probes.
-
     async def get(self, path: str, body_type: type[Body]) -> Body:
-        return msgspec.json.decode(await self.request("GET", path, is_hedged=True), type=body_type)
+        return msgspec.json.decode(await self.request("GET", path), type=body_type)
 
     async def get_status(self) -> ClusterStatus:
         return await self.get("/v1/status", ClusterStatus)
@@ -185,7 +115,7 @@ class GatewayClient:
     async def erase(self, body: bytes, state: ErasureState) -> ErasureTrace:
         """Send the erasure request `body`, and follow the erasure until it reaches `state`."""
         sent_at = time.monotonic_ns()
-        reply = await self.request("POST", "/v1/erasures", body, wait_seconds=LONG_POLL_SECONDS, is_hedged=True)
+        reply = await self.request("POST", "/v1/erasures", body, wait_seconds=LONG_POLL_SECONDS)
         trace = ErasureTrace(sent_at, msgspec.json.decode(reply, type=ErasureInfo))
         self._record_reply(trace)
         await self.wait_until(trace, state)

@@ -59,8 +59,6 @@ class LoadOptions:
     timeout_seconds: float = 10
     # Above 0, a failed request is retried on another URL, and a silence of this length adds one concurrent attempt.
     hedge_seconds: float = 0
-    # Below 0, the generator precedes the other processes of its machine, if it may raise its priority.
-    niceness: int = 0
     # The authority of the servers' certificates. `https` URLs require it.
     ca_file: str | None = field(default_factory=lambda: os.environ.get("EXPUNGE_CA_FILE"))
 
@@ -97,7 +95,6 @@ class LoadGenerator:
         if schemes == {"https"}:
             self._environment["CA_FILE"] = options.ca_file
         self._arguments = [
-            *(("nice", "-n", options.niceness) if options.niceness else ()),
             executable,
             body_file,
             options.rate,
@@ -116,28 +113,16 @@ class LoadGenerator:
     def __enter__(self) -> Self:
         # Records go to memory, because a write to a disk that the cluster saturates would stall the generator.
         self._output = os.fdopen(create_memory_descriptor("records"), "rb")
-        read_descriptor, write_descriptor = os.pipe()
-        self._start_pipe = os.fdopen(read_descriptor, "rb", buffering=0)
-        with os.fdopen(write_descriptor, "wb"):
-            self._process = subprocess.Popen(
-                list(map(str, self._arguments)),
-                stdin=subprocess.PIPE,
-                stdout=self._output,
-                pass_fds=[write_descriptor],
-                env=self._environment | {"START_DESCRIPTOR": str(write_descriptor)},
-            )
+        self._process = subprocess.Popen(
+            list(map(str, self._arguments)), stdin=subprocess.PIPE, stdout=self._output, env=self._environment
+        )
         return self
 
     def __exit__(self, *exception: object) -> None:
         with self._process:
             self._process.kill()
         self._output.close()
-        self._start_pipe.close()
         self._directory.cleanup()
-
-    def wait_until_connected(self) -> None:
-        """Return once the TLS handshakes have ended and the schedule is fixed, or the generator has exited."""
-        self._start_pipe.read()
 
     def get_pid(self) -> int:
         return self._process.pid

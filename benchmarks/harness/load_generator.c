@@ -31,10 +31,8 @@
 
 enum { REPLY_BYTES = 64 * 1024, HEAD_BYTES = 1024, MAX_EVENTS = 256 };
 enum { MIN_SLEEP_NS = 50000, SCAN_INTERVAL_NS = 5000000, BACKOFF_NS = 50000000, CONNECT_NS = 200000000 };
-enum { ACCEPT_NS = 250000, MAX_HANDSHAKE_SECONDS = 30, TLS_RECORD_BYTES = 16 * 1024 };
+enum { ACCEPT_NS = 250000, HANDSHAKE_NS = 6000000, TLS_RECORD_BYTES = 16 * 1024 };
 enum { OUTPUT_BUFFER_SECONDS = 10, MIN_OUTPUT_RECORDS = 1024, OUTPUT_INTERVAL_US = 10000 };
-// As SUSPICION_SECONDS in expunge.client.
-enum { SUSPICION_NS = 1000000000 };
 
 // The layout matches RECORD_DTYPE in load.py. Times are CLOCK_MONOTONIC nanoseconds. Status 0 means no reply.
 typedef struct __attribute__((packed)) {
@@ -65,7 +63,6 @@ typedef struct Target {
     struct addrinfo *address;
     Connection *first_idle, *last_idle;
     int64_t backoff_until, answered_at;
-    int64_t suspect_until;         // 0 while healthy. A suspect target gets one trial request after this time.
 } Target;
 
 typedef struct {
@@ -92,8 +89,8 @@ static double rate, zipf_exponent;
 static int thread_count, target_count;
 static bool is_sequential, has_version_token, has_failover;
 static int64_t timeout_ns, hedge_ns;
-static _Atomic int64_t started_at, stop_at, highest_version;
-static _Atomic int connected_count, running_count;
+static _Atomic int64_t stop_at, highest_version;
+static _Atomic int running_count;
 
 static void require(bool condition, const char *operation) {
     if (!condition) {
@@ -182,28 +179,21 @@ static Connection *take_idle(Target *target) {
     return connection;
 }
 
-// Return an idle connection to the next target in rotation, or NULL. A suspect one gets its trial, or is the fallback.
+// Return an idle connection to the next target in rotation, or NULL.
 static Connection *acquire_connection(Worker *worker, int64_t now) {
-    Target *fallback = NULL;
     for (int count = 0; count < target_count; count++) {
         Target *target = &worker->targets[worker->next_target++ % target_count];
-        if (!is_available(target, now)) continue;
-        if (now >= target->suspect_until) {
-            if (target->suspect_until) target->suspect_until = now + SUSPICION_NS;
-            return take_idle(target);
-        }
-        if (!fallback) fallback = target;
+        if (is_available(target, now)) return take_idle(target);
     }
-    worker->next_target++;
-    return fallback ? take_idle(fallback) : NULL;
+    return NULL;
 }
 
-// A further attempt goes to the target that answered last, because several may be unreachable. It waits for a connection.
-static Connection *acquire_failover(Worker *worker, const Target *excluded, int64_t now) {
+// A request has one hedge at a time, so it goes to the target that answered last: several may be unreachable.
+static Connection *acquire_hedge(Worker *worker, const Target *excluded, int64_t now) {
     Target *best = NULL;
     for (Target *target = worker->targets; target < worker->targets + target_count; target++)
-        if (target != excluded && now >= target->backoff_until && (!best || target->answered_at > best->answered_at)) best = target;
-    return best && best->first_idle ? take_idle(best) : NULL;
+        if (target != excluded && is_available(target, now) && (!best || target->answered_at > best->answered_at)) best = target;
+    return best ? take_idle(best) : NULL;
 }
 
 static void finish_request(Worker *worker, Connection *connection, int status, int64_t now) {
@@ -223,17 +213,9 @@ static void finish_attempt(Worker *worker, Connection *connection, int status) {
     Connection *other = connection->other;
     Target *target = connection->target;
     int64_t now = read_clock();
-    if (is_retryable) {
-        target->backoff_until = now + BACKOFF_NS;
-        target->suspect_until = now + SUSPICION_NS;
-    } else {
-        target->answered_at = now;
-        if (!connection->is_superseded) {
-            target->suspect_until = 0;
-            if (other && other->attempt_number < connection->attempt_number) other->target->suspect_until = now + SUSPICION_NS;
-            finish_request(worker, connection, status, now);
-        }
-    }
+    if (is_retryable) target->backoff_until = now + BACKOFF_NS;
+    else target->answered_at = now;
+    if (!is_retryable && !connection->is_superseded) finish_request(worker, connection, status, now);
     if (connection->attempt_number == 1) {
         Record *record = connection->is_superseded ? &connection->result : other ? &other->record : &connection->record;
         record->first_ended_at = now;
@@ -335,7 +317,7 @@ static void scan_connections(Worker *worker, int64_t now) {
             close_connection(worker, connection);
         } else if (has_failover && !connection->other && !connection->is_superseded &&
                    now - connection->attempt_started_at > hedge_ns) {
-            Connection *hedge = acquire_failover(worker, connection->target, now);
+            Connection *hedge = acquire_hedge(worker, connection->target, now);
             if (!hedge) continue;
             connection->other = hedge;
             hedge->other = connection;
@@ -373,7 +355,7 @@ static void send_due_requests(Worker *worker, int64_t now) {
         bool is_retry = worker->retry_count > 0;
         int64_t scheduled_at = is_retry ? worker->retries[worker->retry_count - 1].scheduled_at : worker->next_scheduled_at;
         bool is_expired = now - scheduled_at > timeout_ns;
-        Connection *connection = is_expired ? NULL : is_retry ? acquire_failover(worker, NULL, now) : acquire_connection(worker, now);
+        Connection *connection = is_expired ? NULL : acquire_connection(worker, now);
         if (!connection && !is_expired) {
             worker->exhausted_at = now;
             return;
@@ -386,50 +368,15 @@ static void send_due_requests(Worker *worker, int64_t now) {
     }
 }
 
-static void handle_events(Worker *worker, int timeout_ms) {
-    struct epoll_event events[MAX_EVENTS];
-    int event_count = epoll_wait(worker->epoll, events, MAX_EVENTS, timeout_ms);
-    for (int index = 0; index < event_count; index++) {
-        Connection *connection = events[index].data.ptr;
-        if (!connection) continue;
-        bool is_in_handshake = connection->tls && !SSL_is_init_finished(connection->tls);
-        if (connection->descriptor >= 0 && (is_in_handshake || events[index].events & ~EPOLLOUT)) read_reply(worker, connection);
-        if (connection->is_busy) write_request(worker, connection);
-    }
-}
-
-// Reopen the connections that have failed, and return whether all have finished their TLS handshakes.
-static bool advance_handshakes(Worker *worker) {
-    bool is_finished = true;
-    for (int index = 0; tls_context && index < worker->connection_count; index++) {
-        Connection *connection = &worker->connections[index];
-        if (connection->descriptor < 0) open_connection(worker, connection);
-        is_finished &= SSL_is_init_finished(connection->tls);
-    }
-    return is_finished;
-}
-
-static void wait_for_start(Worker *worker) {
-    for (bool is_connected = false; !started_at; usleep(SCAN_INTERVAL_NS / 1000)) {
-        handle_events(worker, 0);
-        if (!is_connected && (is_connected = advance_handshakes(worker))) connected_count++;
-    }
-    worker->next_scheduled_at = started_at;
-}
-
 static void *run_worker(void *argument) {
     Worker *worker = argument;
-    wait_for_start(worker);
     int timer = timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK);
     require(epoll_ctl(worker->epoll, EPOLL_CTL_ADD, timer, &(struct epoll_event){EPOLLIN, {NULL}}) == 0, "timerfd");
     int64_t wake_at = 0, scan_at = 0;
-    bool is_scan_postponed = false;
     while (has_more_requests(worker) || worker->busy_count > 0 || worker->retry_count > 0) {
         int64_t now = read_clock();
         if (now >= scan_at) {
-            // After a stall of this thread, the replies that have arrived are read before their requests are hedged.
-            is_scan_postponed = !is_scan_postponed && now > scan_at + SCAN_INTERVAL_NS;
-            if (!is_scan_postponed) scan_connections(worker, now);
+            scan_connections(worker, now);
             scan_at = now + SCAN_INTERVAL_NS;
         }
         send_due_requests(worker, now);
@@ -439,7 +386,15 @@ static void *run_worker(void *argument) {
             struct itimerspec value = {.it_value = {wake_at / 1000000000, wake_at % 1000000000}};
             timerfd_settime(timer, TFD_TIMER_ABSTIME, &value, NULL);
         }
-        handle_events(worker, -1);
+        struct epoll_event events[MAX_EVENTS];
+        int event_count = epoll_wait(worker->epoll, events, MAX_EVENTS, -1);
+        for (int index = 0; index < event_count; index++) {
+            Connection *connection = events[index].data.ptr;
+            if (!connection) continue;
+            bool is_in_handshake = connection->tls && !SSL_is_init_finished(connection->tls);
+            if (connection->descriptor >= 0 && (is_in_handshake || events[index].events & ~EPOLLOUT)) read_reply(worker, connection);
+            if (connection->is_busy) write_request(worker, connection);
+        }
     }
     running_count--;
     return NULL;
@@ -503,7 +458,7 @@ static void *stop_on_end_of_input(void *unused) {
 int main(int argument_count, char **arguments) {
     request_head = getenv("REQUEST_HEAD");  // It holds the bearer token, which must not appear in the process list.
     if (argument_count < 14 || argument_count % 2 || !request_head || strlen(request_head) > HEAD_BYTES - 128) {
-        fputs("usage: REQUEST_HEAD=... [CA_FILE=...] [START_DESCRIPTOR=...] load_generator BODY_FILE RATE MAX_SECONDS THREADS CONNECTIONS SEED ZIPF_EXPONENT\n"
+        fputs("usage: REQUEST_HEAD=... [CA_FILE=...] load_generator BODY_FILE RATE MAX_SECONDS THREADS CONNECTIONS SEED ZIPF_EXPONENT\n"
               "       IS_SEQUENTIAL HAS_VERSION_TOKEN TIMEOUT_SECONDS HEDGE_SECONDS HOST PORT [HOST PORT]...\n", stderr);
         return 2;
     }
@@ -536,18 +491,16 @@ int main(int argument_count, char **arguments) {
     for (int index = 0; index < thread_count; index++)
         initialize_worker(&workers[index], index, atol(arguments[6]), connections_per_target, arguments + 12);
 
-    for (int index = 0; index < thread_count; index++)
-        require(pthread_create(&workers[index].thread, NULL, run_worker, &workers[index]) == 0, "pthread_create");
-
-    // The load starts after the handshakes, and once each server has had the time to accept its connections.
-    int64_t handshake_deadline = read_clock() + MAX_HANDSHAKE_SECONDS * 1000000000LL;
-    while (connected_count < thread_count && read_clock() < handshake_deadline) usleep(OUTPUT_INTERVAL_US);
-    int64_t start_time = read_clock() + CONNECT_NS + (int64_t)ACCEPT_NS * connections_per_target * thread_count;
-    stop_at = start_time + atof(arguments[3]) * 1e9;
-    started_at = start_time;
-    if (getenv("START_DESCRIPTOR")) close(atoi(getenv("START_DESCRIPTOR")));
+    // The load starts once each server has had the time to accept its connections, and each thread for its handshakes.
+    int64_t started_at = read_clock() + CONNECT_NS + (int64_t)ACCEPT_NS * connections_per_target * thread_count;
+    if (tls_context) started_at += (int64_t)HANDSHAKE_NS * workers[0].connection_count;
+    stop_at = started_at + atof(arguments[3]) * 1e9;
     pthread_t input_thread;
     require(pthread_create(&input_thread, NULL, stop_on_end_of_input, NULL) == 0, "pthread_create");
+    for (int index = 0; index < thread_count; index++) {
+        workers[index].next_scheduled_at = started_at;
+        require(pthread_create(&workers[index].thread, NULL, run_worker, &workers[index]) == 0, "pthread_create");
+    }
     for (bool is_running = true; is_running;) {
         usleep(OUTPUT_INTERVAL_US);
         is_running = running_count > 0;

@@ -42,7 +42,6 @@ def send_shared_load(profile: Profile, token: str, messages: list[str], drivers:
     profile = dataclasses.replace(profile, seed=profile.seed + drivers.index)
     load = create_prediction_load(profile, predictor_urls, token, messages, profile.timeout_seconds)
     with load, sample_driver(load.get_pid()) as samples:
-        load.wait_until_connected()
         drivers.publish_value(f"{shape}-started", True)
         acknowledgments = drivers.wait_for_value(f"{shape}-acknowledgments", list[checks.Acknowledgment])
         records = load.stop()

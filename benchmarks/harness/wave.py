@@ -27,7 +27,6 @@ from expunge.api import ClusterStatus, IngestResult
 from expunge.formats import ErasureState
 
 WARM_UP_SECONDS = 1
-DRIVER_NICENESS = -10
 STATUS_INTERVAL_SECONDS = 0.25
 # A status reply has a report of each store that is up to this old.
 STORE_REPORT_SECONDS = 1
@@ -92,8 +91,6 @@ def create_prediction_load(
         connection_count=profile.connections,
         has_version_token=profile.version_token,
         hedge_seconds=profile.hedge_seconds,
-        # A single driver may share its machine with the cluster, which it must not preempt.
-        niceness=DRIVER_NICENESS if profile.driver_count > 1 else 0,
     )
     return LoadGenerator(predictor_urls, token, create_predict_bodies(messages, profile.messages_per_request), options)
 
@@ -144,7 +141,6 @@ class WaveRun:
             sample_driver(load.get_pid()) as history.driver_samples,
             run_autoscalers(profile, self._gateway.endpoints) as worker_machines,
         ):
-            await asyncio.to_thread(load.wait_until_connected)
             async with asyncio.timeout(profile.timeout_seconds), asyncio.TaskGroup() as sampling:
                 # Sampling outlasts the requests, because their last records reach the vote after them.
                 sampling.create_task(repeat_at_rate(self._sample_status, 1 / STATUS_INTERVAL_SECONDS, stop_sampling))

@@ -6,8 +6,8 @@
 attempts had never been counted at all: a request could be repeated without limit within its second.
 
 **Fix.** The generator runs two attempts at once again, and `check_latency` also fails a request whose answer came from a third. A refused hedge counts; my first version numbered the hedge after it as the second again.
-A first attempt now holds its request's record until it has ended itself, so the result has its true latency and status (`first_attempt_*`), and not the hedge's. A retry goes to the predictor that answered last, as a
-hedge does, since the next in rotation may be in the same lost zone.
+A first attempt now holds its request's record until it has ended itself, so the result has its true latency and status (`first_attempt_*`), and not the hedge's. A retry went to the predictor that answered last,
+until [the rotation of 0.7.0 was restored](benchmark-clients-avoid-slow-servers.md).
 
 `neural_wave.py` predicts through the SDK, which does not report its attempts, so it still checks the time alone.
 

@@ -59,7 +59,7 @@ connections, 4,560/s with 128 and 11,318/s with 512. So each system is run at se
 The full profile measured a configuration that production does not use: plain HTTP, unlimited disks and `logistic`. `production` has the defaults.
 
 - **TLS in the generator** is OpenSSL on the same non-blocking sockets, with the certificate verified. A terminating proxy in front of
-  the generator would have hidden which predictor was slow. The load starts only after the handshakes.
+  the generator would have hidden which predictor was slow. The load starts after a fixed time for the handshakes.
 - **Disk writes and bytes sent** come from each gateway's `/metrics`, for the one device under the data directory and the one interface
   with the node's address. A sum over all devices counts a loop device or a tunnel twice. Each scrape costs the leader a status, so the
   harness scrapes only at the ends of a period, and not periodically.
@@ -69,6 +69,8 @@ The full profile measured a configuration that production does not use: plain HT
   rotation. With a zone cut off, both attempts could hang, and the generator would have reported a failure of its own making.
 
 ## Failing over as the SDK does
+
+**0.9.0 has [undone these changes](../bugs/benchmark-clients-avoid-slow-servers.md), except the ring and the added figures.** This section describes the clients of 0.8.0.
 
 Two [`large` runs](large-runs.md) failed only the check that every prediction has a 200 within 1 s, and [a wave with a zone cut off](production-runs.md#with-faults) took 17.2 s on the client's clock and 6.2 s on the cluster's. In each
 the harness was a worse client than the SDK. **The clients have changed, and the limit and the checks have not. So a later run that passes shows no gain of the product over those runs.**

@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import select
 import signal
 import socket
 import ssl
@@ -17,6 +18,7 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
+from benchmarks.harness.checks import check_latency
 from benchmarks.harness.driver_stalls import describe_slow_periods, sample_driver
 from benchmarks.harness.load import LoadGenerator, LoadOptions, create_predict_bodies, summarize_requests
 from expunge.transport.certificates import CertificateAuthority
@@ -105,7 +107,7 @@ async def test_failover_answers_each_request_once_despite_refusing_and_timed_out
 
 @pytest.mark.parametrize("stall_seconds", [0, 0.4])
 async def test_hedge_avoids_a_second_unresponsive_predictor(stall_seconds: float) -> None:
-    """In a stall, every connection to the healthy predictor is busy."""
+    """The healthy predictor has a connection for every request, so it is always available to a hedge."""
     stalls = iter([0, stall_seconds])
 
     async def answer_after_stall(request: web.BaseRequest) -> web.Response:
@@ -115,8 +117,44 @@ async def test_hedge_avoids_a_second_unresponsive_predictor(stall_seconds: float
     with socket.create_server(("127.0.0.1", 0)) as first, socket.create_server(("127.0.0.1", 0)) as second:
         async with serve_handler(answer_after_stall) as healthy_url:
             urls = [healthy_url, *(f"http://127.0.0.1:{server.getsockname()[1]}" for server in (first, second))]
-            records = await run_load(urls, hedge_seconds=0.05, timeout_seconds=5, connection_count=96)
-    assert set(records["status"].tolist()) == {200}
+            options = {"is_sequential": True, "hedge_seconds": 0.05, "timeout_seconds": 5, "connection_count": 96}
+            records = await run_load(urls, create_predict_bodies(MESSAGES[:32]), rate=100, max_seconds=60, **options)
+    assert records["status"].tolist() == [200] * 32
+
+
+async def test_predictor_that_loses_to_hedges_keeps_its_share_of_requests() -> None:
+    held_bodies, answered_bodies, is_finished = set(), set(), asyncio.Event()
+
+    async def hold_request(request: web.BaseRequest) -> web.Response:
+        held_bodies.add(await request.read())
+        await is_finished.wait()
+        return await answer_prediction(request)
+
+    async def answer_and_count(request: web.BaseRequest) -> web.Response:
+        answered_bodies.add(await request.read())
+        if len(answered_bodies) == len(bodies):
+            is_finished.set()
+        return await answer_prediction(request)
+
+    bodies = create_predict_bodies(MESSAGES[:40])
+    async with serve_handler(hold_request) as slow_url, serve_handler(answer_and_count) as fast_url:
+        options = {"is_sequential": True, "hedge_seconds": 0.05, "timeout_seconds": 60, "connection_count": 80}
+        await run_load([slow_url, fast_url], bodies, rate=40, max_seconds=60, thread_count=1, **options)
+    assert held_bodies >= set(bodies[::2])
+
+
+async def test_retry_goes_to_the_next_predictor_in_rotation() -> None:
+    """The first predictor answers the first request, so it is the one that answered last."""
+
+    async def answer_with_other_version(request: web.BaseRequest) -> web.Response:
+        return web.json_response({"version": VERSION + 1, "scores": [0], "voting_shards": 15})
+
+    async with AsyncExitStack() as servers:
+        handlers = (answer_prediction, refuse_prediction, answer_with_other_version)
+        urls = [await servers.enter_async_context(serve_handler(handler)) for handler in handlers]
+        options = {"is_sequential": True, "hedge_seconds": 60, "timeout_seconds": 60, "thread_count": 1}
+        records = await run_load(urls, create_predict_bodies(MESSAGES[:2]), max_seconds=60, **options)
+    assert records[["version", "attempt_count"]].tolist() == [(VERSION, 1), (VERSION + 1, 2)]
 
 
 async def test_request_whose_two_attempts_are_held_gets_no_third() -> None:
@@ -211,22 +249,24 @@ async def test_slow_period_shows_a_stopped_generator() -> None:
     assert period["lacked_connection_count"] > 0
 
 
-async def test_schedule_starts_after_slow_tls_handshakes(tmp_path: Path) -> None:
+async def test_slow_tls_handshakes_fail_the_latency_check(tmp_path: Path) -> None:
     credentials = CertificateAuthority("secret").issue_credentials("predictor", ["127.0.0.1"])
     (tmp_path / "ca.pem").write_bytes(credentials.ca_certificate)
     (tmp_path / "server.pem").write_bytes(credentials.certificate + credentials.key)
     tls_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     tls_context.load_cert_chain(tmp_path / "server.pem")
-    options = LoadOptions(rate=200, max_seconds=0.2, connection_count=4, ca_file=str(tmp_path / "ca.pem"))
+    options = LoadOptions(
+        rate=200, max_seconds=0.2, connection_count=4, timeout_seconds=60, ca_file=str(tmp_path / "ca.pem")
+    )
     with socket.create_server(("127.0.0.1", 0)) as listener:
         url = f"https://127.0.0.1:{listener.getsockname()[1]}"
         with LoadGenerator([url], "secret", create_predict_bodies(MESSAGES), options) as load:
-            await asyncio.sleep(1)
-            accepted_at, loop = time.monotonic_ns(), asyncio.get_running_loop()
+            await asyncio.to_thread(select.select, [listener], [], [])
+            await asyncio.sleep(3)
+            loop = asyncio.get_running_loop()
             async with await loop.create_server(web.Server(answer_prediction), sock=listener, ssl=tls_context):
-                await asyncio.to_thread(load.wait_until_connected)
                 records = await asyncio.to_thread(load.wait)
-    assert records["scheduled_at"][0] > accepted_at
+    assert check_latency(records, 1)
     assert set(records["status"].tolist()) == {200}
 
 
