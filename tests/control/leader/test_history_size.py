@@ -1,5 +1,6 @@
 """The bounds on the state that lists leave in the leader, and on each write that stores or removes it."""
 
+import pytest
 from msgspec.structs import replace
 
 from expunge import protocol
@@ -87,3 +88,36 @@ def test_lists_are_refused_before_single_erasures_until_purged_ones_have_left(mo
         driver.sweep_nodes()
     driver.machine.erasures.forget_erasures(list(driver.machine.erasures.purged))
     assert driver.machine.erasures.named_shard_count == 0 and not is_refused(17)
+
+
+def is_list_refused(driver, *erasure_ids):
+    erasures = [protocol.ErasureRequest(key, 0, bytes(17 * TOMBSTONE_BYTES), bytes(2 * 17)) for key in erasure_ids]
+    try:
+        admission.ErasureAdmission(driver.machine, b"", []).submit_erasures(
+            protocol.SubmitErasures(erasures), "gateway", driver.now, driver.now
+        )
+    except OverloadedError:
+        return True
+    return False
+
+
+@pytest.mark.parametrize("limit_name", ["MAX_NAMED_SHARD_COUNT", "MAX_UNFINISHED_ERASURES"])
+def test_repeat_of_an_unpurged_list_is_accepted_at_the_limit(monkeypatch, limit_name):
+    monkeypatch.setattr(admission, limit_name, 1)
+    driver = ReportingDriver()
+    erasure_id = driver.erase(*[0] * 17)
+    assert is_list_refused(driver, "new") and is_list_refused(driver, erasure_id, "new")
+    assert not is_list_refused(driver, erasure_id)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/leader-refuses-repeat-of-purged-list.md")
+def test_repeat_of_a_purged_list_is_accepted_at_the_limit(monkeypatch):
+    monkeypatch.setattr(admission, "MAX_NAMED_SHARD_COUNT", 1)
+    driver = ReportingDriver()
+    erasure_id = driver.erase(*[0] * 17)
+    while driver.machine.erasures.unpurged:
+        driver.finish_jobs()
+        driver.sweep_nodes()
+    driver.machine.erasures.forget_erasures([erasure_id])
+    driver.erase(1)
+    assert not is_list_refused(driver, erasure_id)

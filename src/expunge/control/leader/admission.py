@@ -137,11 +137,7 @@ class ErasureAdmission:
         tombstone_count = sum(len(erasure.tombstones) for erasure in request.erasures) // TOMBSTONE_BYTES
         if self._queued_tombstone_count + tombstone_count > MAX_QUEUED_TOMBSTONES:
             raise OverloadedError(f"{self._queued_tombstone_count} ids are waiting for the ledger")
-        if len(self._machine.erasures.unfinished) >= MAX_UNFINISHED_ERASURES:
-            raise OverloadedError(f"{MAX_UNFINISHED_ERASURES} erasures are not yet purged; see `expunge status`")
-        has_list = any(len(item.tombstones) > MAX_INDIVIDUAL_ID_COUNT * TOMBSTONE_BYTES for item in request.erasures)
-        if (shard_count := self._machine.erasures.named_shard_count) >= MAX_NAMED_SHARD_COUNT * (1 if has_list else 2):
-            raise OverloadedError(f"erasures that are not yet purged name {shard_count} shards; see `expunge status`")
+        self._check_state_size(request)
         deadline_seconds = float(self._machine.config.erasure.deadline_seconds)
         erasures = [
             LedgerErasure(
@@ -165,6 +161,17 @@ class ErasureAdmission:
         self._count_queued_ids(erasures)
         self._queued_tombstone_count += tombstone_count
         self._has_new_submission = self._are_erasures_individual()
+
+    def _check_state_size(self, request: SubmitErasures) -> None:
+        """Raise OverloadedError if the machine has no room for `request`. Repeats of unfinished erasures need none."""
+        tracker = self._machine.erasures
+        if not (sizes := [len(item.tombstones) for item in request.erasures if item.id not in tracker.unfinished]):
+            return
+        if len(tracker.unfinished) >= MAX_UNFINISHED_ERASURES:
+            raise OverloadedError(f"{MAX_UNFINISHED_ERASURES} erasures are not yet purged; see `expunge status`")
+        has_list = max(sizes) > MAX_INDIVIDUAL_ID_COUNT * TOMBSTONE_BYTES
+        if (shard_count := tracker.named_shard_count) >= MAX_NAMED_SHARD_COUNT * (1 if has_list else 2):
+            raise OverloadedError(f"erasures that are not yet purged name {shard_count} shards; see `expunge status`")
 
     def _count_queued_ids(self, erasures: Iterable[LedgerErasure]) -> None:
         """A client's hedged copies of a list change no shard, so the retrains do not wait for them."""
