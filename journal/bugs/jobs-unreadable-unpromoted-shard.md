@@ -20,7 +20,7 @@ Train jobs and resets both read the segment, so neither could remove the erased 
 The promoted ensemble has the same records, so the leader builds the failing one again, as it does one that lags (`control/erasure/blocked_purges.py`). That takes a shard that delays a purge, and either
 three failed rewrites over 60 s, or one failed rewrite and the stores' report of a lost object of that shard.
 
-An outage must not cost an ensemble, so each of these restarts the count: a store that does not poll or is draining, a reported failure of the bucket or of a peer, and an unavailable object in a promoted shard's job.
+An outage must not cost an ensemble, so each of these restarts the count: a store that does not poll or [has just begun to drain](drain-blocks-rebuild-and-purge.md), a reported failure of the bucket or of a peer, and an unavailable object in a promoted shard's job.
 It may have the only copy of some records, so it is kept while the promoted ensemble awaits its copies, and [until every promoted shard has been read](rebuild-deletes-only-copy.md).
 
 Rejected: emptying and copying the one shard. Copy jobs fill whole ensembles, and a shard of another layout has records of every promoted shard, so they would read as much.
