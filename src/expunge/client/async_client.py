@@ -178,8 +178,9 @@ class AsyncClient(AdministrationClient):
 
     `gateway_urls` is a list, or one string with commas. `predictor_urls` replaces discovery, for example with a load
     balancer. `ca_file` defaults to EXPUNGE_CA_FILE, then to the system's certificates. A call fails after
-    `timeout_seconds` without a successful reply. `min_version` is the initial version token. By default, the first
-    prediction has none, so its version is no older than any that another client has received.
+    `timeout_seconds` without a successful reply, except that a long one, such as an export, waits for a live gateway.
+    `min_version` is the initial version token. By default, the first prediction has none, so its version is no older
+    than any that another client has received.
 
     A `token` that is a `Path` names a file with the token. That file and `ca_file` are read again when they change.
 
