@@ -265,6 +265,7 @@ before the split into subpackages.
 - [A frozen reader of a very large export gives other exports 429](bugs/frozen-export-reader-blocks-exports.md)
 - [On Kubernetes, a plug-in that exhausts the memory limit kills its whole node](bugs/helm-plug-in-memory-kills-node.md)
 - [The correction of a record that is numbered 0 is refused](bugs/ingest-refuses-correction-of-record-0.md)
+- [At the limit of unpurged erasures, a repeat of a purged list gets 429](bugs/leader-refuses-repeat-of-purged-list.md)
 - [One new machine beside an unmounted archive founds its cluster again](bugs/new-machine-misses-unmounted-archive.md)
 - [Behind nginx, a long request whose second gateway freezes too waits for an hour](bugs/nginx-second-freeze-holds-request.md)
 - [A plug-in's undeclared file changes, and one version gives two scores](bugs/plug-in-undeclared-file-changes-scores.md)
@@ -369,6 +370,7 @@ No program can decide these cases. Each entry has the argument.
 - [A node that had started with two entries in `nodes` refused a third](bugs/disks-two-listed-nodes-cannot-grow.md)
 - [Erasures were `purged` while an unmounted disk held the text](bugs/disks-unmounted-disk-counted-as-destroyed.md)
 - [The runbook for a lost archive stops at an unnamed problem](bugs/docs-lost-archive-runbook-stops.md)
+- [A drain that never ends blocks the rebuild of an ensemble, and so a purge](bugs/drain-blocks-rebuild-and-purge.md)
 - [`drain` deletes unread records](bugs/drain-deletes-unread-records.md)
 - [`drain` moves the seat and then fails at a gateway of 0.8.0](bugs/drain-fails-against-previous-release.md)
 - [`drain` declares a node's previous volume destroyed](bugs/drain-forgets-previous-volume.md)
@@ -578,8 +580,10 @@ No program can decide these cases. Each entry has the argument.
 - [A large prediction with null `features` is refused](bugs/large-prediction-with-null-features.md)
 - [A leader that accepts no new connections keeps leading](bugs/leader-accepts-no-new-connections.md)
 - [Two controllers that cannot do the work alternate as leader](bugs/leader-alternates-across-cut-link.md)
+- [A running cluster never notices a rule that expires its ledger archive](bugs/leader-misses-lifecycle-rule-of-archive.md)
 - [A running leader does not notice another writer in its archive](bugs/leader-misses-second-archive-writer.md)
 - [On a Python without `lzma`, three large ensembles end every leader](bugs/leader-needs-lzma.md)
+- [At the limit of unpurged erasures, a repeat of an acknowledged list gets 429](bugs/leader-refuses-repeat-of-unpurged-list.md)
 - [A ledger that is slow for everybody costs the leader its term](bugs/leader-resigns-for-a-slow-ledger.md)
 - [After hundreds of medium lists, each leader stalls and is deposed](bugs/leader-stalls-on-purged-lists.md)
 - [Queued status requests overload each new leader](bugs/leader-status-backlog.md)

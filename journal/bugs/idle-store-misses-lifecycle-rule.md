@@ -16,7 +16,7 @@ The check ran only before a write or a deletion, and an expiration needs neither
 
 ## Fix
 
-Each store also checks on a timer, without writing. The archive's bucket is still checked only when a node starts, as the manual says.
+Each store also checks on a timer, without writing. [The leader checks the archive's bucket](leader-misses-lifecycle-rule-of-archive.md).
 
 ## Tests
 

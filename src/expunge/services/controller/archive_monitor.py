@@ -13,7 +13,7 @@ from collections.abc import Awaitable, Callable, Iterable, Iterator
 from typing import NamedTuple
 
 from expunge.api import Problem
-from expunge.config import NodeConfig, ProcessSettings
+from expunge.config import NodeConfig, ProcessSettings, S3Config
 from expunge.control.status.health import create_problem
 from expunge.errors import ExpungeError, UnavailableError
 from expunge.formats import ErasureDetails, LedgerHead, Message
@@ -178,6 +178,7 @@ class ArchiveMonitor:
         # By name, for the members whose last answer is a denial.
         self._member_failures: dict[str, _Failure] = {}
         self._repaired_count, self._repair_time = 0, -math.inf
+        self._rule_error: str | None = None
 
     def list_problems(self) -> Iterator[Problem]:
         accesses = [(name, access) for name, access in sorted(self._member_accesses.items()) if access]
@@ -213,6 +214,9 @@ class ArchiveMonitor:
             )
         if (failure := self._scrub_failure) and failure.is_local:
             yield create_problem("archive_damaged", f"The ledger archive cannot be verified: {failure.error}.")
+        if self._rule_error:
+            message = f"The ledger archive will lose erasures, and no node can restart. {self._rule_error}."
+            yield create_problem("archive_damaged", message)
         if time.monotonic() < self._repair_time + REPAIR_NOTICE_SECONDS:
             yield create_problem(
                 "archive_repaired",
@@ -240,6 +244,19 @@ class ArchiveMonitor:
             task_group.create_task(self._update_location())
             task_group.create_task(self._verify_members())
             task_group.create_task(self._maintain_blocks())
+            if isinstance(location := self._settings.config.cluster.ledger_archive, S3Config):
+                task_group.create_task(self._watch_rules(location))
+
+    async def _watch_rules(self, config: S3Config) -> None:
+        # An archive in a directory needs no obstore.
+        from expunge.storage.bucket.features import ArchiveRuleCheck
+        from expunge.storage.bucket.objects import RULE_CHECK_INTERVAL_SECONDS
+
+        await self._wait_for_archive()  # That has loaded the bucket's credentials_file and ca_file.
+        check = ArchiveRuleCheck(config)
+        while True:
+            self._rule_error = await check.find_error()
+            await asyncio.sleep(RULE_CHECK_INTERVAL_SECONDS)
 
     async def _classify_failure(self, error: str, previous: _Failure | None) -> _Failure:
         """Open the archive as a member does, to tell an outage from the fault of one file or member."""

@@ -15,7 +15,7 @@ from obstore.store import S3Store
 from expunge.config import S3Config
 from expunge.errors import InvalidInputError, NotFoundError, UnavailableError
 from expunge.storage.bucket.rules import find_expiration_error
-from expunge.storage.bucket.s3_client import create_store, delete_keys, format_url, translate_errors
+from expunge.storage.bucket.s3_client import create_store, delete_keys, format_url, translate_errors, watch_store
 
 logger = logging.getLogger(__name__)
 
@@ -45,20 +45,26 @@ async def check_bucket_features(section: str, config: S3Config) -> None:
         raise InvalidInputError(
             f"[cluster.{section}] {format_url(config)} lacks a feature that Expunge needs: {feature}"
         )
-    if section == "ledger_archive":  # Each store checks the rules of [cluster.s3] while it runs.
-        await _check_archive_expiration(config)
+    # Each store checks the rules of [cluster.s3] while it runs.
+    if section == "ledger_archive" and (rule_error := await ArchiveRuleCheck(config).find_error()):
+        raise InvalidInputError(f"[cluster.ledger_archive] {format_url(config)} would lose erasures. {rule_error}")
 
 
-async def _check_archive_expiration(config: S3Config) -> None:
+class ArchiveRuleCheck:
     """An erasure that has expired from the archive would be missing in a restore."""
-    try:
-        async with asyncio.timeout(REQUEST_TIMEOUT_SECONDS):
-            error = await find_expiration_error(create_store(config, ""), "ledger-")
-    except (UnavailableError, TimeoutError) as failure:
-        logger.warning("cannot check the rules of [cluster.ledger_archive]: %r", failure)
-        return
-    if error:
-        raise InvalidInputError(f"[cluster.ledger_archive] {format_url(config)} would lose erasures. {error}")
+
+    def __init__(self, config: S3Config) -> None:
+        self._get_store = watch_store(config, "")
+        self._error: str | None = None
+
+    async def find_error(self) -> str | None:
+        """Return an error message if a rule expires the archive. A failed request keeps the last result."""
+        try:
+            async with asyncio.timeout(REQUEST_TIMEOUT_SECONDS):
+                self._error = await find_expiration_error(self._get_store(), "ledger-")
+        except (UnavailableError, TimeoutError) as failure:
+            logger.warning("cannot check the rules of [cluster.ledger_archive]: %r", failure)
+        return self._error
 
 
 async def _find_missing_feature(store: S3Store, written_keys: list[str]) -> str | None:
