@@ -428,3 +428,14 @@ def test_worker_serves_no_model_of_a_cluster_that_was_founded_again(start_cluste
                 predictions.append(client.predict(texts))
             assert wait_until(predict_on_worker)["scores"] == predictions[-1].scores
     assert predictions[0].scores != predictions[1].scores
+
+
+def test_moved_cluster_says_that_it_waits_for_the_earlier_leases(start_cluster, tmp_path):
+    cluster = start_cluster(create_archive_config(tmp_path / "archive", lease_seconds=60), node_count=1)
+    cluster.stop()
+    cluster.data_directory.rename(tmp_path / "cluster-1")
+    with closing(TemporaryCluster(tmp_path / "cluster-1", cluster.config_text, node_count=1)) as moved_cluster:
+        moved_cluster.start("--moved")
+        description = moved_cluster.read_description()
+        request = (description.gateway_urls[0], "GET", "/v1/status?timeout_seconds=1", description.token)
+        wait_until(lambda: "waits for the leases" in send_request(*request).body.get("error", ""))

@@ -134,3 +134,17 @@ async def test_alias_of_the_endpoint_keeps_the_archive(cluster, mock_s3):
     search = await find_archives(client.settings, [unreachable_record])
     # The configured endpoint may have a lagging replica, which has the marker too.
     assert "http://127.0.0.1:1" in search.error and [found.id for found in search.archives] == [archive.id]
+
+
+async def test_missing_pointer_is_reported_during_each_further_attempt(cluster, tmp_path, monkeypatch):
+    await adopt_archive(create_client(cluster, str(tmp_path / "old")))
+    (tmp_path / "old").rename(tmp_path / "unmounted")
+    archive, _ = await adopt_archive(client := create_client(cluster, str(tmp_path / "new")))
+    reported_locations = []
+
+    async def find_no_archive(settings, record):
+        reported_locations.append(list(client.pointer_errors))
+
+    monkeypatch.setattr("expunge.services.controller.archive_client.find_marked_archive", find_no_archive)
+    await client.record_archive(archive)
+    assert reported_locations == [[str(tmp_path / "old")]]

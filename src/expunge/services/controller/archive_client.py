@@ -91,6 +91,8 @@ class ArchiveClient:
         self.pointer_errors: dict[str, str] = {}
         # Whether the last record that was read awaits a pointer, or names another archive than the configured one.
         self.has_unfinished_move = False
+        # This controller has claimed the archive of an earlier incarnation, and waits for that one's leases.
+        self.is_taking_over = False
 
     async def read_record(self) -> ArchiveRecord | None:
         """Return the ledger's record of this cluster's identity, and of the archive that it last wrote."""
@@ -223,8 +225,11 @@ class ArchiveClient:
             for predecessor in predecessors
             if not is_same_location(predecessor, record)
         }
-        self.pointer_errors = {}
-        pending = [item for item in predecessors_by_location.values() if not await self._write_pointer(item, record)]
+        errors: dict[str, str] = {}  # The health reports the previous errors until all attempts have ended.
+        pending = [
+            item for item in predecessors_by_location.values() if not await self._write_pointer(item, record, errors)
+        ]
+        self.pointer_errors = errors
         if self.settings.skips_archive_check:  # They count as deleted, and still get a pointer if they return.
             pending = [replace(item, marker="", old_owner=None) for item in pending]
         if has_returned:
@@ -239,8 +244,8 @@ class ArchiveClient:
             await self.write_record(record, rank)
         return record
 
-    async def _write_pointer(self, predecessor: ArchiveRecord, record: ArchiveRecord) -> bool:
-        """Return whether the archive of `predecessor` needs no more attempts. Failures go to `pointer_errors`."""
+    async def _write_pointer(self, predecessor: ArchiveRecord, record: ArchiveRecord, errors: dict[str, str]) -> bool:
+        """Return whether the archive of `predecessor` needs no more attempts. Failures go to `errors`."""
         try:
             if archive := await find_marked_archive(self.settings, predecessor):
                 await archive.write_successor(record)
@@ -252,7 +257,7 @@ class ArchiveClient:
             if self.settings.skips_archive_check:
                 logger.warning("a snapshot that names %s finds no pointer there", describe_location(predecessor))
             else:
-                self.pointer_errors[predecessor.location] = f"{describe_location(predecessor)}: {error}"
+                errors[predecessor.location] = f"{describe_location(predecessor)}: {error}"
             return self.settings.skips_archive_check
 
 

@@ -70,7 +70,11 @@ async def claim_archives(
         archives = [await client.open_archive(), *([] if is_first else search.list_last_archives())]
         for archive in archives:
             await archive.write_link()
-        await take_over([archive.claims for archive in archives], claim)
+        client.is_taking_over = not is_first
+        try:
+            await take_over([archive.claims for archive in archives], claim)
+        finally:
+            client.is_taking_over = False
         record_archive_directory(settings)
     except (ClusterReplacedError, IdentityConflictError):
         raise

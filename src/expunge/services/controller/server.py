@@ -131,6 +131,8 @@ class Controller:
             raise create_replaced_error(self._replacements.unconfirmed_replacement)
         if self._refusal is not None:
             raise self._refusal.with_traceback(None)
+        if self._guard.archive_client.is_taking_over:  # No grantor answers before a leader does, so none is named.
+            raise NotLeaderError(f"{self._settings.node.name} waits for the leases from before the move to expire")
         raise self._create_refusal("is a standby")
 
     def _create_refusal(self, state: str) -> NotLeaderError:
