@@ -249,6 +249,8 @@ class NodeStatus(Struct, frozen=True):
     in_flight_copy_count: int = 0
     # The store's last write, within a minute, has failed although the disk is not full.
     is_disk_failing: bool = False
+    # The node is configured to run a gateway, which has not called the leader for 10 s although its store does.
+    is_gateway_down: bool = False
 
 
 class WorkerStatus(Struct, frozen=True):

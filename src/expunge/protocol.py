@@ -491,6 +491,8 @@ class PollSweep(Request[SweepView], frozen=True):
     in_flight_copy_count: int = 0
     # The store's last write has failed, although the disk is not full. False before 0.9.0.
     is_disk_failing: bool = False
+    # The node is configured to run a gateway, which sends `GetActivity.node_name`. False before 0.9.0.
+    has_gateway: bool = False
 
 
 # Gateways
@@ -840,7 +842,8 @@ class ClusterActivity(Message, frozen=True):
 
 
 class GetActivity(Request[ClusterActivity], frozen=True):
-    pass
+    # Set in a gateway's periodic request, which is its heartbeat. Empty before 0.9.0.
+    node_name: str = ""
 
 
 class GetVersionHistory(Request[VersionHistory], frozen=True):

@@ -74,3 +74,12 @@ def test_cluster_without_a_leader_is_down_and_names_its_frozen_nodes(start_clust
     cluster.signal_processes(signal.SIGCONT)
     assert (body["code"], body["health"]) == ("unavailable", "down")
     assert "controller on node-1, controller on node-2" in body["problems"][0]["message"]
+
+
+def test_frozen_gateway_is_reported_and_keeps_the_other_nodes_running(start_cluster):
+    cluster = start_cluster(create_config())
+    assert cluster.signal_processes(signal.SIGSTOP, "node-1", "gateway")
+    check_verdict(cluster, "degraded", "gateway_down")
+    wait_until(lambda: "the gateway of another node" in str(read_route(cluster, "/health/stoppable")))
+    cluster.signal_processes(signal.SIGCONT)
+    wait_until(lambda: read_route(cluster, "/v1/status")["health"] == "healthy")

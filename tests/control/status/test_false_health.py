@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from expunge import protocol
 from expunge.api import QuorumStatus
 from expunge.config import NodeConfig, Quorum
+from expunge.control.nodes.membership import GATEWAY_TIMEOUT_SECONDS
 from expunge.control.quorum.changes import QuorumProgress, create_quorum_status
 from expunge.control.status.stop_check import find_stop_blocker
 from expunge.control.status.summary import create_status
@@ -75,3 +76,25 @@ def test_no_other_node_may_stop_while_a_store_cannot_write_or_awaits_a_copy(fiel
     driver.poll_version(predictor_id="p1", node_name="node-1")
     status = create_status(driver.machine, "node-0", 0)
     assert [find_stop_blocker(status, node) is None for node in NODES] == [True, False, False]
+
+
+def test_gateway_that_does_not_call_the_leader_is_reported():
+    def run_node(seconds, has_running_gateway):
+        for _ in range(seconds):
+            driver.advance_time(1)
+            driver.run_iteration(*(protocol.PollSweep(node, node.name, has_gateway=node == NODES[1]) for node in NODES))
+            driver.poll_version()
+            driver.poll_version(predictor_id="p1", node_name="node-1")
+            if has_running_gateway:
+                driver.machine.membership.record_gateway_call("node-1", driver.now)
+        return get_verdict(driver)
+
+    driver = ControlDriver()
+    assert run_node(GATEWAY_TIMEOUT_SECONDS, False) == ("healthy", [])  # It may be starting.
+    assert run_node(2, False) == ("degraded", ["gateway_down"])
+    status = create_status(driver.machine, "node-0", 0)
+    assert [find_stop_blocker(status, node) is None for node in NODES] == [False, True, False]
+    assert run_node(2 * GATEWAY_TIMEOUT_SECONDS, True) == ("healthy", [])
+    driver.advance_time(2 * GATEWAY_TIMEOUT_SECONDS)
+    assert "gateway_down" not in get_verdict(driver)[1]  # The whole node is down.
+    assert run_node(2, False) == ("healthy", [])

@@ -43,6 +43,8 @@ from expunge.protocol import PlacedNode, PollSweep
 
 # The operator has declared a draining store's disk destroyed, so purges wait for it only while it polls.
 DRAINING_TIMEOUT_SECONDS = 5
+# A gateway calls every second, but a large request can block its event loop.
+GATEWAY_TIMEOUT_SECONDS = 10
 # The id of the disk that a node had before the whole cluster started on empty ones.
 _UNKNOWN_DISK_ID = "unknown"
 # From this version on, every supervisor answers FindStartId.
@@ -80,6 +82,12 @@ class Member:
     # The last store that was refused because it has this member's name at another address, or on a superseded disk.
     duplicate_node: NodeConfig | None = None
     duplicate_contact_time: float = -math.inf
+    # The gateway's last call, or else the store's first poll of this term or since a restart.
+    gateway_contact_time: float = -math.inf
+
+    def is_gateway_down(self, now: float) -> bool:
+        has_gateway = self.report is not None and self.report.has_gateway
+        return has_gateway and now - self.gateway_contact_time > GATEWAY_TIMEOUT_SECONDS
 
 
 class _MemberLists(NamedTuple):
@@ -289,8 +297,14 @@ class Membership:
                 has_returned = previous.node.name == record.node.name and not _has_left_directory(previous, record)
                 if has_returned or self._is_directory_deleted(previous, request):
                     self._forget_directory(directory_id)
+        if now - member.contact_time > GATEWAY_TIMEOUT_SECONDS / 2:  # The gateway may be starting too.
+            member.gateway_contact_time = now
         member.contact_time, member.report = now, request
         return member
+
+    def record_gateway_call(self, node_name: str, now: float) -> None:
+        if member := self.members.get(node_name):
+            member.gateway_contact_time = now
 
     def remove_node(self, name: str, now: float, expected_disk_id: str | None = None) -> None:
         """Declare all disks of a node destroyed, or one previous directory if `name` is its id."""

@@ -35,6 +35,7 @@ PROBLEM_SEVERITIES: dict[str, Severity] = {
     "zone_at_risk": "degraded",
     "store_down": "degraded",
     "link_down": "degraded",
+    "gateway_down": "degraded",
     "trainers_down": "degraded",
     "predictors_down": "degraded",
     "version_not_loaded": "degraded",
@@ -138,6 +139,8 @@ def _list_process_problems(status: ClusterStatus, removed_node_count: int) -> It
         yield create_problem("store_down", f"No answer from the store on {', '.join(names)}. Purges wait for it.")
     if links := [f"from {node.name} to {peer_name}" for node in nodes for peer_name in node.unreachable_nodes]:
         yield create_problem("link_down", f"{len(links):,} link(s) between running nodes fail, such as {links[0]}.")
+    if names := [node.name for node in nodes if node.is_gateway_down]:
+        yield create_problem("gateway_down", f"The gateway does not report on {', '.join(names)}. Check its log.")
     if status.unreachable_services:
         yield create_problem("quorum_member_down", f"No answer from: {', '.join(status.unreachable_services)}.")
     if (quorum := status.quorum) and len(quorum.members) < MIN_MEMBER_COUNT <= len(nodes) + removed_node_count:

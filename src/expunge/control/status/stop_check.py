@@ -38,6 +38,8 @@ def find_stop_blocker(status: ClusterStatus, node: NodeConfig) -> str | None:
         return "the store of another node is down"
     if any(name != node.name for item in other_nodes for name in item.unreachable_nodes):
         return "two other nodes cannot reach each other"
+    if any(item.is_gateway_down for item in other_nodes):
+        return "the gateway of another node is down"
     if any(item.is_disk_failing for item in other_nodes):
         return "the store of another node cannot write"
     if any(item.missing_copy_count for item in other_nodes):

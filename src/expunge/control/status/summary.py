@@ -367,7 +367,7 @@ def _list_nodes(machine: ControlMachine) -> list[NodeStatus]:
             )
         if report and is_store_up:
             peer_names = tuple(peer.name for peer in report.unreachable_nodes if peer in live_nodes)
-            node = replace(node, unreachable_nodes=peer_names)
+            node = replace(node, unreachable_nodes=peer_names, is_gateway_down=member.is_gateway_down(machine.now))
         if name in uncounted_names:
             node = replace(node, missing_copy_count=max(1, node.missing_copy_count), in_flight_copy_count=0)
         if report and is_store_up and machine.now - machine.start_time >= CONTACT_TIMEOUT_SECONDS:

@@ -172,6 +172,8 @@ class Leadership:
             if (summary := self._summary) and time.monotonic() < self._summary_expiry_time:
                 return self._run_query(lambda: summary, is_linearizable=True)
             return self._status_reads.join_read(request, self._summarize_status)
+        if isinstance(request, protocol.GetActivity):
+            self.leader.machine.membership.record_gateway_call(request.node_name, self.leader.machine.now)
         return self._run_query(lambda: self._monitor.activity, is_linearizable=False)
 
     def answer_standby(self, request: protocol.WatchLeader) -> int | None:

@@ -18,8 +18,9 @@ MAX_SAMPLE_COUNT = 3600
 
 
 class ActivityRecorder:
-    def __init__(self, leader: LeaderClient) -> None:
+    def __init__(self, leader: LeaderClient, node_name: str) -> None:
         self._leader = leader
+        self._node_name = node_name
         self._samples: deque[ActivitySample] = deque(maxlen=MAX_SAMPLE_COUNT)
 
     def get_history(self, after_unix_time: float) -> ActivityHistory:
@@ -29,7 +30,7 @@ class ActivityRecorder:
         while True:
             await asyncio.sleep(SAMPLE_INTERVAL_SECONDS)
             with contextlib.suppress(ExpungeError):
-                activity = await self._leader.call(GetActivity(), SAMPLE_INTERVAL_SECONDS)
+                activity = await self._leader.call(GetActivity(self._node_name), SAMPLE_INTERVAL_SECONDS)
                 if activity.predictions_per_second is None:
                     continue
                 self._samples.append(

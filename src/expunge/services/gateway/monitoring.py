@@ -55,7 +55,7 @@ class MonitoringRoutes:
         self._page_files = {name: (page_directory / name).read_bytes() for name in PAGE_MEDIA_TYPES}
         self.node_readiness = NodeReadiness(context.settings, lambda: context.nodes)
         self._stop_probe = StopProbe(context.leader, context.settings.node)
-        self.activity = ActivityRecorder(context.leader)
+        self.activity = ActivityRecorder(context.leader, context.settings.node.name)
         self.metrics = GatewayMetrics(context.leader, context.ledger, context.settings)
         self.endpoints = [
             *other_endpoints,

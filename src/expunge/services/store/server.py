@@ -340,6 +340,7 @@ class Store:
             model_error=self._settings.model_error,
             trainer_count=self._settings.trainer_count if "trainer" in roles else 0,
             predictor_count=config.serving.processes_per_node if "predictor" in roles else 0,
+            has_gateway="gateway" in roles,
             directory="" if self._settings.is_local_cluster else self._settings.node_directory,
             copy_id=self._copy_id,
             node_disk_id=self._node_disk_id,
