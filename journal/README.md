@@ -433,12 +433,16 @@ No program can decide these cases. Each entry has the argument.
 - [An outage of the archive is reported as damage, or as a member's missing mount](bugs/health-blames-archive-in-outage.md)
 - [A cancelled copy job leaves `jobs_failing`, and a successful one hides another job's error](bugs/health-cancelled-copy-stays-failing.md)
 - [Objects on a draining store were reported as lost](bugs/health-draining-objects-reported-lost.md)
+- [A frozen gateway is `healthy`, and the node with the last working one may stop](bugs/health-misses-frozen-gateway.md)
 - [A cut link between two followers is `healthy`, and the leader's node may stop](bugs/health-misses-link-between-followers.md)
 - [Ledgers that cannot write are `healthy`](bugs/health-misses-unwritable-ledger.md)
 - [Stores that cannot write are `healthy`](bugs/health-misses-unwritable-store.md)
+- [`archive_pointer_missing` disappears during each attempt to write the pointer](bugs/health-missing-pointer-flickers.md)
+- [During the wait of `--moved`, the health blames the grantors](bugs/health-move-blames-grantor.md)
 - [The health does not name a vacant seat of the quorum](bugs/health-omits-vacant-seat.md)
 - [The health raises four false alarms](bugs/health-raises-false-alarms.md)
 - [A predictor that reached no grantors was not reported](bugs/health-refusing-predictor.md)
+- [After a move back, `archive_repaired` tells the operator to look for damage](bugs/health-repair-after-move-blames-damage.md)
 - [A pod closes its ports before the Service has removed it](bugs/helm-pod-stops-before-its-endpoint.md)
 - [`helm rollback` after a growth deletes undrained pods, and a pending pod blocks every shrink](bugs/helm-rollback-deletes-undrained-pods.md)
 - [`helm upgrade` stops a pod while another is down](bugs/helm-upgrade-stops-pod-while-another-is-down.md)

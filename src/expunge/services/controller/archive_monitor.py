@@ -220,8 +220,9 @@ class ArchiveMonitor:
         if time.monotonic() < self._repair_time + REPAIR_NOTICE_SECONDS:
             yield create_problem(
                 "archive_repaired",
-                f"The ledger archive had lost {self._repaired_count:,} item(s), which were copied from the ledger."
-                " Find out what deletes or damages its files.",
+                f"The ledger archive lacked {self._repaired_count:,} item(s), which were copied from the ledger. That"
+                " is expected after a move to an earlier location or a copy. Otherwise, find out what deletes or"
+                " damages its files.",
             )
 
     def is_archive_shared(self) -> bool:
