@@ -423,6 +423,7 @@ No program can decide these cases. Each entry has the argument.
 - [Slow large uploads refuse each other on every retry](bugs/gateway-uploads-refuse-each-other.md)
 - [Waiting erasures fill a gateway, even after their clients have left](bugs/gateway-waiting-erasures.md)
 - [gRPC clients never repeat a refusal, and some statuses mislead clients](bugs/grpc-refusals-are-not-retried.md)
+- [After a burst of large gRPC messages, a predictor keeps refusing ordinary calls](bugs/grpc-refuses-after-burst.md)
 - [The fault harness demands the vote floor after a loss of most models](bugs/harness-demands-floor-after-lost-models.md)
 - [The fault harness excused its own stalls without a limit](bugs/harness-excuses-its-stalls.md)
 - [The fault harness rejects null counts while lost disks are undeclared](bugs/harness-rejects-counts-of-lost-disks.md)

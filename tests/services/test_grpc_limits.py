@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import platform
 
 import grpc
 import pytest
@@ -108,6 +109,23 @@ async def test_excess_reads_are_refused_once_the_memory_has_grown(tmp_path, monk
         monkeypatch.setattr(grpc_limits, "_measure_resident_bytes", lambda: 2 * grpc_limits.MAX_MEMORY_GROWTH_BYTES)
         assert {await call.code() for call in calls[1:4]} == {grpc.StatusCode.RESOURCE_EXHAUSTED}
         await asyncio.gather(*map(finish_stalled_call, (calls[0], calls[4])))
+
+
+@pytest.mark.skipif(platform.libc_ver()[0] != "glibc", reason="requires malloc_trim")
+async def test_freed_memory_stops_counting_as_growth(tmp_path, monkeypatch):
+    monkeypatch.setattr(grpc_limits, "MAX_READ_COUNT", 2)
+    monkeypatch.setattr(grpc_limits, "READ_TIMEOUT_SECONDS", 3600)
+    monkeypatch.setattr(grpc_limits, "MAX_MEMORY_GROWTH_BYTES", growth_bytes := 64 * 1024**2)
+    monkeypatch.setattr(grpc_limits, "MEMORY_TRIM_SECONDS", 0)
+    async with start_grpc_predictor(tmp_path) as (running, address), contextlib.AsyncExitStack() as stack:
+        grpc_limits._release_free_memory()
+        calls = await start_stalled_calls(stack, running, address, 3, 1)
+        limit_bytes = grpc_limits._measure_resident_bytes() + growth_bytes
+        blocks = [b"x" * size for size in [32 * 1024] * 8192]
+        blocks = blocks[63::64]  # These keep the allocator from shrinking its heap.
+        assert grpc_limits._measure_resident_bytes() > limit_bytes
+        assert await calls[1].code() == grpc.StatusCode.RESOURCE_EXHAUSTED
+        assert grpc_limits._measure_resident_bytes() < limit_bytes
 
 
 async def test_overhead_of_stalled_calls_is_not_counted_as_growth(tmp_path, monkeypatch):

@@ -5,6 +5,7 @@ that holds 16 MiB is indistinguishable from one whose client sends nothing, exce
 """
 
 import asyncio
+import ctypes
 import time
 from collections.abc import Collection
 from typing import Any
@@ -32,6 +33,8 @@ MAX_MEMORY_GROWTH_BYTES = 256 * 1024**2
 # Not counted as growth: what an open call and its share of a connection take without a message.
 CALL_OVERHEAD_BYTES = 64 * 1024
 MEMORY_POLL_SECONDS = 0.01
+# While reads are refused, the allocator returns their freed memory this often. It would otherwise count as growth.
+MEMORY_TRIM_SECONDS = 1
 READ_TIMEOUT_SECONDS = 30
 MAX_SMALL_MESSAGE_BYTES = 32 * 1024
 # Of all unanswered messages above MAX_SMALL_MESSAGE_BYTES. Each takes about three times its size.
@@ -56,6 +59,11 @@ class _Connection:
 
 def _measure_resident_bytes() -> int:
     return int(psutil.Process().memory_info().rss)
+
+
+def _release_free_memory() -> None:
+    if malloc_trim := getattr(ctypes.CDLL(None), "malloc_trim", None):  # Only glibc has it.
+        malloc_trim(0)
 
 
 def _expire_timeouts(timeouts: Collection[asyncio.Timeout]) -> None:
@@ -144,11 +152,15 @@ class CallLimiter:
     async def _monitor_memory(self, initial_bytes: int) -> None:
         """Run until READ_TIMEOUT_SECONDS after the last excess read, so that an overload has one `initial_bytes`."""
         excess_time, overhead_bytes = time.monotonic(), 0
+        trim_time = excess_time
         while len(self._reads) > MAX_READ_COUNT or time.monotonic() < excess_time + READ_TIMEOUT_SECONDS:
             if len(self._reads) > MAX_READ_COUNT:
                 excess_time = time.monotonic()
-                # The allocator keeps the memory of ended calls.
+                # The allocator may keep the memory of ended calls.
                 overhead_bytes = max(overhead_bytes, CALL_OVERHEAD_BYTES * self.open_call_count)
                 if _measure_resident_bytes() > initial_bytes + overhead_bytes + MAX_MEMORY_GROWTH_BYTES:
                     _expire_timeouts(list(self._reads)[MAX_READ_COUNT // 2 : -MAX_READ_COUNT // 2])
+                    if excess_time >= trim_time + MEMORY_TRIM_SECONDS:
+                        _release_free_memory()
+                        trim_time = time.monotonic()
             await asyncio.sleep(MEMORY_POLL_SECONDS)
