@@ -271,6 +271,7 @@ before the split into subpackages.
 - [A plug-in's undeclared file changes, and one version gives two scores](bugs/plug-in-undeclared-file-changes-scores.md)
 - [A restore revives erased users while `archive_pointer_missing` lasts](bugs/restore-misses-archive-without-pointer.md)
 - [Predictions stop if grantors restart while no leader can commit](bugs/serving-restarted-grantors.md)
+- [A single erasure waits for a burst of short lists](bugs/single-erasure-waits-for-short-lists.md)
 - [On a slow link, models and new writes leave repair too little](bugs/store-slow-link-starves-repair.md)
 - [One slow link delays the whole sums of every node](bugs/sums-wait-for-slow-link.md)
 
