@@ -14,6 +14,7 @@ from expunge.services.controller.clone_check import BOOT_ID_FILE_NAME, CloneChec
 from expunge.storage.archive import challenges
 from tests.identity.test_other_histories import open_session
 from tests.support.identities import Disks
+from tests.support.waiting import wait_until_async
 
 
 @pytest.fixture
@@ -60,7 +61,7 @@ async def test_stall_does_not_use_up_the_timeout_of_a_challenge(clone):
 
 
 @pytest.mark.parametrize("can_commit", [False, True])
-async def test_only_a_leader_that_can_commit_answers(clone, can_commit):
+async def test_only_a_leader_that_can_commit_answers(clone, tmp_path, can_commit):
     """A deposed leader that is cut off from its peers waits in its commit, and still reaches the archive."""
     session, has_listed, answer_task = ArchiveSession(clone.client), asyncio.Event(), None
     session.archive = clone.archive
@@ -74,7 +75,7 @@ async def test_only_a_leader_that_can_commit_answers(clone, can_commit):
         nonlocal answer_task
         if answer_task is None:
             answer_task = asyncio.create_task(ArchiveMonitor(session)._answer_challenges(confirm_leadership))
-            await asyncio.wait_for(has_listed.wait(), 30)
+            await wait_until_async(lambda: has_listed.is_set() or any(tmp_path.glob("archive/**/*_answer")))
 
     try:
         assert await clone.archive.challenges.send_challenge(start_leader) == can_commit

@@ -1,6 +1,8 @@
 """What a leader's session knows of an earlier archive without a pointer, and of another writer in its own."""
 
+import asyncio
 import shutil
+from contextlib import suppress
 from unittest.mock import AsyncMock
 
 import pytest
@@ -9,7 +11,8 @@ from msgspec.structs import replace
 from expunge.control import events
 from expunge.errors import NotLeaderError
 from expunge.formats import EPOCH_SHIFT, LedgerHead
-from expunge.services.controller.archive_client import ArchiveSession
+from expunge.services.controller import archive_monitor
+from expunge.services.controller.archive_client import ArchiveSession, RollbackSuspectedError
 from expunge.services.controller.archive_monitor import ArchiveMonitor
 from expunge.services.controller.incarnation import claim_archives
 from expunge.storage.archive import used_directories
@@ -131,3 +134,14 @@ async def test_leader_notices_another_writer(create_settings, write):
     assert await session.describe_other_writer(session.archive) is None
     await (disks.erase_user("other writer") if write == "entry" else disks.archive.write_watermark(1 << EPOCH_SHIFT))
     assert "another leader" in await session.describe_other_writer(session.archive)
+
+
+async def test_periodic_check_ends_the_term_beside_a_writer_that_has_made_no_start(create_settings, monkeypatch):
+    monkeypatch.setattr(archive_monitor, "POSITION_CHECK_INTERVAL_SECONDS", 0.001)
+    await (disks := Disks(create_settings("abc"))).start_cluster()
+    monitor = ArchiveMonitor(await open_session(disks))
+    monitor._verify_members = monitor._maintain_blocks = AsyncMock()
+    await disks.erase_user("other writer")
+    with pytest.RaisesGroup(RollbackSuspectedError), suppress(TimeoutError):
+        await asyncio.wait_for(monitor.run_checks(confirm_leadership := AsyncMock()), 20)
+    confirm_leadership.assert_awaited_once()

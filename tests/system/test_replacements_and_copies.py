@@ -226,3 +226,27 @@ def test_raw_copy_writes_nothing_until_it_is_declared(create_cluster, tmp_path):
     assert get_prediction_status(original) == 503
     wait_until(lambda: get_prediction_status(moved) == 200)
     check_erased_users(moved, ["u0", "u2", "u3"], version)
+
+
+def test_restore_without_a_mode_leaves_a_pointer_in_the_archive_of_its_backup(create_cluster, tmp_path):
+    """The disks were founded again with another archive, so only the backup names the first one."""
+    cluster = create_cluster("original")
+    cluster.start()
+    ingest_records(cluster)
+    run_backup(cluster, tmp_path / "backup")
+    cluster.stop()
+    secrets_path = shutil.copy(cluster.data_directory / "secrets.json", tmp_path)
+    shutil.rmtree(cluster.data_directory)
+    cluster.data_directory.mkdir()
+    shutil.copy(secrets_path, cluster.data_directory)
+    cluster.config_text = create_archive_config(tmp_path / "new-archive")
+    cluster.start()
+    cluster.stop()
+    arguments = ["restore", "--backup", tmp_path / "backup", "--allow-lost-ledger"]
+    get_json_output(*arguments, "--data-directory", cluster.data_directory)
+    cluster.start()
+    with cluster.create_client() as client:
+        erasure_id = client.erase(["u0"]).id
+        wait_until(lambda: client.get_erasure(erasure_id).state != "queued")
+    pointers = [path.read_text() for path in tmp_path.glob("archive/*/*/settings/successor")]
+    assert len(pointers) == 1 and str(tmp_path / "new-archive") in pointers[0]

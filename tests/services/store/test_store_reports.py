@@ -6,7 +6,8 @@ import pytest
 from msgspec.structs import replace
 
 from expunge.errors import UnavailableError
-from expunge.services.store import bucket_directory, bucket_scrubber, bucket_verifier
+from expunge.services.store import bucket_directory, bucket_scrubber, bucket_verifier, server
+from expunge.storage.bucket import objects as bucket_objects
 from expunge.storage.bucket import s3_client
 from expunge.storage.objects.client import ObjectLostError
 from tests.support.store_cluster import FAST_OPTIONS, put_shard, run_store_cluster
@@ -63,6 +64,17 @@ async def test_bucket_error_is_reported_until_the_bucket_works(tmp_path, mock_s3
         mock_s3.intercept_request = lambda request: None
         monkeypatch.setattr(bucket_directory, "SAFETY_CHECK_INTERVAL_SECONDS", 0)
         await wait_until_async(lambda: not cluster.last_polls["node-0"].bucket_error)
+
+
+async def test_idle_store_reports_a_new_expiration_rule(tmp_path, mock_s3, monkeypatch):
+    monkeypatch.setattr(server, "SAFETY_CHECK_INTERVAL_SECONDS", 0.02)
+    monkeypatch.setattr(bucket_objects, "RULE_CHECK_INTERVAL_SECONDS", 0)
+    async with run_store_cluster(tmp_path, 1, s3=mock_s3.config) as cluster:
+        await commit_segment(cluster)
+        assert not cluster.last_polls["node-0"].bucket_error
+        rule = "<Rule><Status>Enabled</Status><Expiration><Days>30</Days></Expiration></Rule>"
+        mock_s3.rules["LifecycleConfiguration"] = rule
+        await wait_until_async(lambda: "lifecycle" in cluster.last_polls["node-0"].bucket_error)
 
 
 async def test_object_that_a_read_misses_in_the_bucket_is_lost_until_it_returns(tmp_path, mock_s3, monkeypatch):

@@ -102,6 +102,14 @@ async def test_no_flipped_bit_changes_a_claim(archive, tmp_path):
     assert (await repair_identity(archive), path.read_bytes()) == (1, data)
 
 
+async def test_checksum_detects_several_flipped_bits_in_a_claim(archive, tmp_path):
+    (path,) = tmp_path.glob("primary/claims/*")
+    assert b"2.5" in (data := path.read_bytes())
+    path.write_bytes(data.replace(b"2.5", b"1.0"))
+    assert await archive.read_claim() == CLAIM
+    assert (await repair_identity(archive), path.read_bytes()) == (1, data)
+
+
 async def test_claim_with_a_bad_sector_is_repaired_without_its_copy(archive, damage_device, tmp_path):
     shutil.rmtree(tmp_path / "primary/copies")
     damage_device(next(tmp_path.glob("primary/claims/*")))
