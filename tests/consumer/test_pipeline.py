@@ -230,6 +230,7 @@ def test_rebalances_in_an_outage_of_the_archive_stop_no_later_erasure(harness):
     wait_until(lambda: [other_member.poll(0.1), other_member.assignment()][1])
     other_member.close()
     wait_until(lambda: harness.read_log().count("got 4 partitions") >= 2)
+    wait_until(lambda: len(harness.erased_user_ids) == len(values))  # The second copy has been read.
     harness.send_erasure("later")
     wait_until(lambda: "later" in harness.erased_user_ids)
 
