@@ -33,3 +33,4 @@ One more write for each change of such a file, and about four listings and eight
 - `tests/storage/archive/test_damaged_files.py::test_damaged_setting_is_read_from_its_copy_and_repaired`
 - `tests/storage/archive/test_damaged_files.py::test_scrub_adds_the_copies_that_an_earlier_release_did_not_write`
 - `tests/storage/archive/test_damaged_files.py::test_no_flipped_bit_changes_a_claim`
+- `tests/storage/archive/test_damaged_files.py::test_checksum_detects_several_flipped_bits_in_a_claim`

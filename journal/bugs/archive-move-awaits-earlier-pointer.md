@@ -18,6 +18,10 @@ A new move waited for the missing pointers of all earlier locations.
 
 A move starts no wait for a location that was already missing its pointer without one. Once a wait has started, it still lasts until every pointer is written or `--skip-archive-check` is given.
 
+## Cost
+
+The earlier location still has no pointer, and only the health says so.
+
 ## Tests
 
 - `tests/identity/test_other_histories.py::test_move_awaits_no_pointer_that_was_already_missing`

@@ -11,6 +11,10 @@ The independent, model-run [review of the checks](../decisions/review-of-checks-
 By reading. The limits were those of 0.7.0, but the clients that they measure had learned [to fail over as the SDK does](../decisions/benchmark-harness.md#failing-over-as-the-sdk-does). A slow predictor got one request a second from each thread,
 slow handshakes were not timed, and an erasure at a stalled gateway took 0.8 s instead of 15 s.
 
+## Cause
+
+The clients were changed to follow the SDK, and the limits were not.
+
 ## Fix
 
 The clients decide as in 0.7.0 (251309f7) again. `gateway.py` is that release's file, so every time of an erasure is unhedged. The load generator's unhedged times are `first_attempt_*`.

@@ -11,4 +11,6 @@ almost no time left, so its connection was closed. The next one then needed a TL
 
 **Fix.** A request still fails at its timeout, but its connection is closed only when that attempt has itself been silent for as long.
 
+**Cost.** A silent connection stays open for up to one more timeout.
+
 **Test.** `tests/benchmarks/test_load_generator.py::test_backlog_older_than_the_timeout_closes_no_answering_connection`, which fails without the fix.

@@ -18,6 +18,10 @@ A container was identified by the boot id and the inode number of its network na
 
 The identity includes the namespace's cookie, which is never reused within a boot. A kernel before 5.14 has none, and keeps the gap.
 
+## Cost
+
+One socket for each reading of the identity. A container that is redeployed always sends the challenge, and so starts 7 s later.
+
 ## Tests
 
 - `tests/identity/test_boot_id.py` scripts the cookie. The original script ran with real namespaces.

@@ -27,3 +27,4 @@ Cost: the exact code appears about 2 s later, and a failing check makes one more
 ## Tests
 
 - `tests/identity/test_archive_outage_problems.py`
+- `tests/identity/test_member_denials.py`

@@ -21,6 +21,10 @@ whose restart may be the remedy. No message is added, since 0.8.0's stores alrea
 
 The stores' port stands for the link. A firewall rule that blocks only the grantors' port between two followers still shows only in the predictors' logs.
 
+## Cost
+
+While a link is down, a rolling restart waits at every node but its two ends.
+
 ## Tests
 
 - `tests/control/status/test_false_health.py::test_leader_may_not_stop_while_its_followers_cannot_reach_each_other`

@@ -21,6 +21,10 @@ like `disk_full`, because predictions and the enforcement of erasures continue.
 
 Failing the peers' probes instead was rejected: the others would take over its copies and stop reading those that it has.
 
+## Cost
+
+After one failed write, other nodes may not stop until a write succeeds, or for a minute.
+
 ## Tests
 
 - `tests/services/store/test_unwritable_store.py`

@@ -20,6 +20,10 @@ The status omitted `Quorum.vacancy`.
 `quorum.vacancy` has the removed member's name, and raises the notice `quorum_seat_vacant` while no change is in progress. It is a notice because the
 remaining members still tolerate a failure, and an operator may mean to keep fewer.
 
+## Cost
+
+One more field in the status.
+
 ## Tests
 
 - `tests/control/status/test_false_health.py::test_vacant_seat_is_named`

@@ -29,6 +29,10 @@ The independent, model-run tests of availability, scale, buckets and request his
 3. A shard counts as trained if it votes, or its last training had a slice.
 4. A standby's answer outranks `archive_unreadable`. In a cluster at rest every controller comes to refuse, so the report is only later, by their takeover timeout of 2 s.
 
+## Cost
+
+No problem names a lost model, a cluster with one serving predictor is only `degraded`, and `archive_unreadable` can come 2 s later.
+
 ## Tests
 
 - `tests/control/status/test_false_health.py`

@@ -20,7 +20,8 @@ Each store also checks on a timer, without writing. [The leader checks the archi
 
 ## Tests
 
-- `tests/storage/bucket/test_bucket_replication.py::test_store_that_writes_nothing_reports_a_new_expiration_rule`. The timer itself was checked with the original script, on Garage.
+- `tests/storage/bucket/test_bucket_replication.py::test_store_that_writes_nothing_reports_a_new_expiration_rule`
+- `tests/services/store/test_store_reports.py::test_idle_store_reports_a_new_expiration_rule`
 
 ## Cost
 

@@ -18,6 +18,10 @@ The reader recognized a user's export, whose stored corrections are accepted, on
 
 It recognizes the export with or without the flag.
 
+## Cost
+
+None is known.
+
 ## Tests
 
 - `tests/files/readers/test_skipped_rows.py::test_single_row_of_an_export_with_a_new_revision_is_checked`

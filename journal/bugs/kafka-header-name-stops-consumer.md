@@ -18,6 +18,10 @@ The dead letter copies the message's headers, and the library raises `SystemErro
 
 Such a letter has the key, the value and the consumer's own headers. The library returns either all original headers or none, and cannot write such a name.
 
+## Cost
+
+Such a letter loses all of its original headers.
+
 ## Tests
 
 - `tests/consumer/test_dead_letter_content.py::test_header_name_that_is_not_utf8_stops_no_consumer`

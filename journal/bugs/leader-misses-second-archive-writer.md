@@ -47,3 +47,5 @@ against 10 with the periodic check alone, in one run each. No prediction failed 
 - `tests/system/test_clones.py::test_running_leader_applies_the_erasures_of_a_second_writer`
 - `tests/identity/test_other_histories.py::test_leader_notices_another_writer`
 - `tests/identity/test_undetected_histories.py::test_leader_stops_writing_an_archive_that_has_another_writer`
+- `tests/identity/test_other_histories.py::test_periodic_check_ends_the_term_beside_a_writer_that_has_made_no_start`
+- `tests/identity/test_other_histories.py::test_deposed_leader_does_not_take_its_successor_for_a_second_writer`

@@ -31,6 +31,10 @@ if each of four runs saw an open. Nothing is watched before the first change. If
 
 A plug-in that maps the changed file in only one call, and keeps a copy, is still left to the probes.
 
+## Cost
+
+A plug-in with declared files pays two reads of `/proc` for each batch. After a file has changed, a call may run several times.
+
 ## Tests
 
 - `tests/services/test_plug_in_monitor.py::test_next_batch_has_the_same_score_or_is_refused`

@@ -21,6 +21,10 @@ A result that a process cannot repeat is pinned as empty, and no later process f
 The next process that can repeat the result pins it, unless the plug-in has failed its checks. From cluster version 2 on, that process serves no version whose pin still lacks it.
 The earlier processes then differ from the pin, and are replaced. This also completes the pins that 0.8.0 has stored.
 
+## Cost
+
+Processes that differ from the completed pin are replaced, and a version waits for that pin.
+
 ## Tests
 
 - `tests/models/test_pins.py::test_result_that_the_first_process_could_not_repeat_is_pinned_by_the_next`

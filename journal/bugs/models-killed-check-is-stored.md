@@ -21,6 +21,10 @@ After one SIGKILL, the built-in `transformer` had `model_nonconforming`, also af
 After SIGKILL, SIGTERM, SIGINT or SIGHUP the checks are repeated, from 1 s to 60 s later. A crash, such as SIGSEGV, is still a failure. The leader clears such a result that 0.8.0 has stored.
 Checks that the OOM killer ends each time stay pending, and the trainer's log says why.
 
+## Cost
+
+Checks that are killed each time are repeated without end, up to 60 s apart.
+
 ## Tests
 
 - `tests/services/test_trainer_plug_ins.py::test_killed_check_is_repeated`

@@ -22,6 +22,10 @@ The first check, which every creation and start runs, fails if a parameter of th
 
 Rejected: an error in each job, which would stop the retrains of an existing ensemble whose erasures are exact. Copying closures would change that ensemble's weights.
 
+## Cost
+
+A module with such layers, which 0.8.0 accepted, now fails the first check.
+
 ## Tests
 
 - `tests/models/test_torch_adapter.py::test_layer_behind_a_closure_fails_the_first_check`

@@ -21,6 +21,10 @@ A plug-in with a slow constructor kept a table in `self`. It was promoted despit
 A promotion is refused if a check has failed, and waits while the checks run, unless `allow_nonconforming_model` is set. The built-in `transformer` needs no checks, as at its creation.
 A promotion just after a quick build therefore takes as long as the checks, which is about a minute for the PEFT example.
 
+## Cost
+
+A promotion waits for the checks.
+
 ## Tests
 
 - `tests/control/test_model_checks.py::test_promotion_waits_for_the_checks_and_is_refused_if_they_fail`

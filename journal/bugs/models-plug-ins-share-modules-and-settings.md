@@ -22,6 +22,10 @@ Predictors and reducers imported every plug-in, while trainers started a process
 
 Neither imports a plug-in any more. Each ensemble has [a child process of its own](../decisions/plug-in-serving-processes.md), which ends with it. A serving pin that 0.8.0 took from stale code is removed with `expunge ensemble unpin`.
 
+## Cost
+
+That of [the child process](../decisions/plug-in-serving-processes.md#cost).
+
 ## Tests
 
 - `tests/system/test_plug_in_isolation.py::test_ensemble_is_not_scored_with_a_module_that_an_earlier_one_imported`

@@ -19,6 +19,10 @@ An empty node does without the source if a peer's quorum is bootstrapped. That p
 A controller whose model names a base without a digest records no identity, and stands by until another has.
 With all three controllers suspended from their start, real nodes showed the bug without the fix, and the wiped one received the base with it.
 
+## Cost
+
+One more read of the metadata store by a controller without the base. A new cluster has no leader until a controller with the base runs.
+
 ## Tests
 
 - `tests/services/test_founding_identity.py::test_node_without_the_base_does_not_found_the_cluster`

@@ -19,6 +19,10 @@ Any change of the catalog stores the revisions that a catalog of 0.8.0 only impl
 No request can get a recovery's revision, so such a revision is discounted whether it is stored or not.
 Treating two equal revisions as implied was tried first. It lost the settings that an earlier restore had taken from a later backup of 0.8.0.
 
+## Cost
+
+None is known.
+
 ## Tests
 
 - `tests/recovery/test_ensemble_settings.py::test_later_backup_repairs_the_threshold_that_a_restore_of_the_previous_release_has_kept`

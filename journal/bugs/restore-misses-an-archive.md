@@ -34,4 +34,4 @@ A link of 0.8.0 lists no rejected archives, so a cluster that has several needs 
 
 ## Tests
 
-`tests/identity/test_old_archives.py::test_archive_from_a_return_to_an_earlier_release_is_chosen_again`, `tests/identity/test_restores.py::test_restore_leaves_a_pointer_although_its_own_archive_has_the_higher_version`, `tests/identity/test_restores.py::test_up_starts_after_a_return_from_a_replacement_with_another_archive`, `tests/identity/test_restores.py::test_backup_is_refused_after_its_cluster_was_founded_again_with_other_values`
+`tests/identity/test_old_archives.py::test_archive_from_a_return_to_an_earlier_release_is_chosen_again`, `tests/identity/test_restores.py::test_restore_leaves_a_pointer_although_its_own_archive_has_the_higher_version`, `tests/identity/test_restores.py::test_up_starts_after_a_return_from_a_replacement_with_another_archive`, `tests/identity/test_restores.py::test_backup_is_refused_after_its_cluster_was_founded_again_with_other_values`, `tests/system/test_replacements_and_copies.py::test_restore_without_a_mode_leaves_a_pointer_in_the_archive_of_its_backup`

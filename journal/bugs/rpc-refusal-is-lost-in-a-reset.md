@@ -14,6 +14,10 @@ The client wrote its token, the host and its call separately. If the server refu
 
 The token and the host go in one write. Several first calls at once can still lose the refusal, as in 0.8.0. Both errors count as an unavailable peer.
 
+## Cost
+
+None is known.
+
 ## Tests
 
 - `tests/transport/test_rpc.py::test_refusal_is_read_if_the_server_closes_directly_after_the_first_write`

@@ -7,4 +7,6 @@ another file's. I reproduced the double close with 0.21.0 and 0.22.1, and not wi
 
 **Fix.** The package requires uvloop 0.23. The lock file already had 0.24.
 
+**Cost.** The package cannot be installed beside an older uvloop.
+
 **Test.** `tests/client/test_cancelled_connections.py`, which fails with the two older releases.

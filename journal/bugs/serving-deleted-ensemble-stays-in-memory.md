@@ -20,6 +20,10 @@ A closed `ResultCache` kept its results, so they stayed for as long as anything 
 
 `close` drops the results, and the plug-in's process ends with its ensemble.
 
+## Cost
+
+That of [the child process](../decisions/plug-in-serving-processes.md#cost).
+
 ## Tests
 
 - `tests/system/test_plug_in_isolation.py::test_deleted_ensemble_leaves_no_weights_and_no_process_in_a_predictor`

@@ -18,6 +18,10 @@ The change monitor repeats a call during which a file changed. The first run had
 
 The cache is replaced only after the monitor has accepted a run.
 
+## Cost
+
+A repeated call computes the logits of its uncached voters again.
+
 ## Tests
 
 - `tests/services/test_logit_cache.py`

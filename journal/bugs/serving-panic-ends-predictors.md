@@ -20,6 +20,10 @@ One SDK call with such a text ended three of three predictors.
 
 A plug-in scores in [a child process of its own](../decisions/plug-in-serving-processes.md), which reports any BaseException as the failure of that call.
 
+## Cost
+
+That of [the child process](../decisions/plug-in-serving-processes.md#cost).
+
 ## Tests
 
 - `tests/services/test_predictor_plug_ins.py::test_panic_fails_only_its_own_request`

@@ -26,6 +26,10 @@ so every issued receipt stopped verifying. That needs a new format version, whic
 
 "Of 4,999 ids" for 5,000 single requests stays: the first requests are individual erasures, and so not part of the wave.
 
+## Cost
+
+One more notice, which leaves the health `healthy`.
+
 ## Tests
 
 - `tests/control/status/test_progress_reports.py`. The test of the notice was an expected failure.

@@ -18,3 +18,11 @@ SIGSTOP takes effect only when the thread that receives it is scheduled, and Gar
 ## Fix
 
 The test waits until the whole process has stopped. Its assertions are unchanged. If it fails this way again, compare the scores with the old model's, since that would break P2.
+
+## Cost
+
+None for the product.
+
+## Tests
+
+- `tests/system/test_s3.py::test_erasures_are_acknowledged_and_predictions_continue_while_the_bucket_is_down`

@@ -17,3 +17,11 @@ By reading: the tenth check of the peer, at 0.5 s, coincides with the handshake'
 ## Fix
 
 The test counts only pings while the connection is open. It still fails if the client pings during a handshake, which was checked by removing that rule.
+
+## Cost
+
+None for the product.
+
+## Tests
+
+- `tests/transport/test_rpc.py::test_peer_that_is_slow_to_finish_a_tls_handshake_gets_no_ping`

@@ -22,3 +22,13 @@ A further assertion, that the erasure becomes `retrained` meanwhile, failed in o
 
 `test_replies_of_another_route_do_not_defer_the_timeout_of_queued_calls` once saw four requests. A stall between the starts of its ten calls gives the later ones a later timeout, so one more is rightly sent.
 The test now lets all ten enter the queue first. Its limit is unchanged, and it fails if every route counts as progress.
+
+## Cost
+
+None for the product.
+
+## Tests
+
+- `tests/benchmarks/test_load_generator.py::test_hedge_avoids_a_second_unresponsive_predictor`
+- `tests/system/test_unreadable_models.py`
+- `tests/client/test_concurrent_calls.py::test_replies_of_another_route_do_not_defer_the_timeout_of_queued_calls`

@@ -14,6 +14,10 @@ By reading, and shown with a thread that is held in its callback: the handler of
 
 A `SystemExit` with a numeric status takes that exit too.
 
+## Cost
+
+That exit skips the interpreter's finalization.
+
 ## Tests
 
 - `tests/cli/test_exit_status.py::test_command_keeps_its_exit_status_while_a_thread_of_obstore_runs`

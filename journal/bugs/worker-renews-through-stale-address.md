@@ -19,6 +19,10 @@ The renewal used the gateway URLs and the `ca_file` of the worker's start. Every
 
 The renewal uses the current nodes' gateways, and the authorities that the worker copies from them.
 
+## Cost
+
+None is known.
+
 ## Tests
 
 - `tests/system/test_worker_secrets.py::test_retiring_a_token_revokes_its_certificates_and_the_worker_renews_its_own` now invalidates the file of the start.

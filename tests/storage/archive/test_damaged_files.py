@@ -104,7 +104,8 @@ async def test_no_flipped_bit_changes_a_claim(archive, tmp_path):
 
 async def test_checksum_detects_several_flipped_bits_in_a_claim(archive, tmp_path):
     (path,) = tmp_path.glob("primary/claims/*")
-    assert b"2.5" in (data := path.read_bytes())
+    data = path.read_bytes()
+    assert b"2.5" in data
     path.write_bytes(data.replace(b"2.5", b"1.0"))
     assert await archive.read_claim() == CLAIM
     assert (await repair_identity(archive), path.read_bytes()) == (1, data)
