@@ -57,7 +57,7 @@ class ConsumerSettings:
         """Each kind has its own group, so that a rebalance of one does not pause the other."""
         defaults: dict[str, str | int] = {
             "auto.commit.interval.ms": 1000,
-            "max.poll.interval.ms": _MAX_POLL_INTERVAL_MILLISECONDS,
+            "max.poll.interval.ms": self._get_default_poll_milliseconds(),
             # Each message of a corrupt batch takes one fetch, which may wait for that of an idle partition.
             "fetch.wait.max.ms": 100,
             "log_level": _WARNING_LOG_LEVEL,
@@ -69,8 +69,15 @@ class ConsumerSettings:
         return {**defaults, **self.properties, **_CONSUMER_PROPERTIES, "group.id": f"{self.group}-{kind}"}
 
     def get_max_poll_interval_seconds(self) -> float:
-        text = self.properties.get("max.poll.interval.ms", "")
-        return (int(text) if text.isdecimal() else _MAX_POLL_INTERVAL_MILLISECONDS) / 1000
+        return self._get_integer("max.poll.interval.ms", self._get_default_poll_milliseconds()) / 1000
+
+    def _get_default_poll_milliseconds(self) -> int:
+        """librdkafka refuses a `max.poll.interval.ms` below `session.timeout.ms`."""
+        return max(_MAX_POLL_INTERVAL_MILLISECONDS, self._get_integer("session.timeout.ms", 0))
+
+    def _get_integer(self, name: str, default: int) -> int:
+        text = self.properties.get(name, "")
+        return int(text) if text.isdecimal() else default
 
     def create_producer_config(self) -> dict[str, str | int]:
         return {"log_level": _ERROR_LOG_LEVEL, **self.properties, **_PRODUCER_PROPERTIES}
