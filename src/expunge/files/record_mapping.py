@@ -57,7 +57,7 @@ class RecordMapping:
     single_table: bool = False
     """The CSV or TSV file has no second header, so a row with an unknown label is an invalid record."""
     ignore_columns: str | None = None
-    """The columns that mark no deleted rows despite their names, such as a moderator's verdict, separated by commas."""
+    """The columns that are no optional field and mark no deleted rows despite their names, separated by commas."""
     keep_deleted_rows: bool = False
     """Read the rows that a column such as Op or deleted_at marks as deleted, as records."""
     verbatim_ids: bool = False
