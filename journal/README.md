@@ -270,8 +270,10 @@ before the split into subpackages.
 - [Behind nginx, a long request whose second gateway freezes too waits for an hour](bugs/nginx-second-freeze-holds-request.md)
 - [A plug-in's undeclared file changes, and one version gives two scores](bugs/plug-in-undeclared-file-changes-scores.md)
 - [A restore revives erased users while `archive_pointer_missing` lasts](bugs/restore-misses-archive-without-pointer.md)
+- [A service hangs if a new thread dies for lack of memory](bugs/service-hangs-at-thread-start.md)
 - [Predictions stop if grantors restart while no leader can commit](bugs/serving-restarted-grantors.md)
 - [A single erasure waits for a burst of short lists](bugs/single-erasure-waits-for-short-lists.md)
+- [A stalled gRPC client stops every other client's calls](bugs/stalled-grpc-client-holds-all-reads.md)
 - [On a slow link, models and new writes leave repair too little](bugs/store-slow-link-starves-repair.md)
 - [One slow link delays the whole sums of every node](bugs/sums-wait-for-slow-link.md)
 
@@ -578,6 +580,7 @@ No program can decide these cases. Each entry has the argument.
 - [A header name that is not UTF-8 ends the consumer at every start](bugs/kafka-header-name-stops-consumer.md)
 - [The consumer's lag omits messages behind an open transaction, or in a new partition](bugs/kafka-lag-misses-hidden-messages.md)
 - [Later erasures never arrive behind a slow batch or an unfinished search](bugs/kafka-later-erasures-never-arrive.md)
+- [A consumer with a session timeout of 60 s does not start after the upgrade](bugs/kafka-long-session-timeout-stops-consumer.md)
 - [A lowered first offset of a Kafka batch commits erasures unread](bugs/kafka-lowered-offset-skips-erasures.md)
 - [A rebalance in an outage of the archive stops all later erasures](bugs/kafka-rebalance-stops-erasures.md)
 - [A Kafka message for one record erases the whole user](bugs/kafka-record-message-erases-whole-user.md)
@@ -903,7 +906,6 @@ No program can decide these cases. Each entry has the argument.
 - [One worker's bad link holds back erasures, and drops healthy shards](bugs/serving-workers-outvote-nodes.md)
 - [On a slow link, an upload never ends](bugs/slow-link-upload-never-ends.md)
 - [After stale DNS, peers call the wrong node for good](bugs/stale-dns-misroutes-connections.md)
-- [A stalled gRPC client stops every other client's calls](bugs/stalled-grpc-client-holds-all-reads.md)
 - [A stalled upload is called invalid](bugs/stalled-upload-called-invalid.md)
 - [A damaged kernel cache stopped every start](bugs/start-damaged-kernel-cache.md)
 - [A third copy that is still being written makes the health `degraded`](bugs/status-copy-in-flight-degrades.md)

@@ -1,6 +1,6 @@
 # A stalled gRPC client stops every other client's calls
 
-Status: fixed between connections, and open within one. No release had it.
+Status: open within one connection, and beside an overload. No release had it.
 
 ## Found by
 
@@ -47,7 +47,15 @@ Other growth of the process counts too, such as a new model. A read that 48 newe
 
 Calls still share the four reads of their own connection. That matters behind a proxy that streams several clients' messages over one connection.
 
+## Stalled calls beside an overload
+
+The independent, model-run test of the second version added 24 calls without a message to those 100 clients, which now retried after 0.1 s. The stalled calls are the oldest reads, so no large call succeeded for 22 s,
+against 25 to 37 without them. Small calls were not affected, nor were large ones with retries after 1 s.
+
+An attempt protected a read only for its first 5 s. It evicted the stalled calls, but also every message that takes longer: without any stalled call, 0 of 464 calls succeeded, against 37 of 603.
+gRPC's core reports no progress of a read, so a stalled one looks like a slow one until its timeout.
+
 ## Tests
 
 - `tests/services/test_grpc_limits.py`
-- `test_stalled_calls_delay_no_other_call_of_their_connection` there is expected to fail.
+- `test_stalled_calls_delay_no_other_call_of_their_connection` and `test_stalled_call_does_not_cost_the_oldest_other_read_its_protection` there are expected to fail.

@@ -128,6 +128,20 @@ async def test_freed_memory_stops_counting_as_growth(tmp_path, monkeypatch):
         assert grpc_limits._measure_resident_bytes() < limit_bytes
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/stalled-grpc-client-holds-all-reads.md")
+async def test_stalled_call_does_not_cost_the_oldest_other_read_its_protection(tmp_path, monkeypatch):
+    monkeypatch.setattr(grpc_limits, "MAX_READ_COUNT", 2)
+    monkeypatch.setattr(grpc_limits, "READ_TIMEOUT_SECONDS", 3600)
+    monkeypatch.setattr(grpc_limits, "_measure_resident_bytes", lambda: 0)
+    async with start_grpc_predictor(tmp_path) as (running, address), contextlib.AsyncExitStack() as stack:
+        calls = await start_stalled_calls(stack, running, address, 4, 1)  # The first one never sends its message.
+        monkeypatch.setattr(grpc_limits, "_measure_resident_bytes", lambda: 2 * grpc_limits.MAX_MEMORY_GROWTH_BYTES)
+        await calls[2].code()
+        with contextlib.suppress(grpc.RpcError, asyncio.InvalidStateError):
+            await finish_stalled_call(calls[1])
+        assert await calls[1].code() == grpc.StatusCode.OK
+
+
 async def test_overhead_of_stalled_calls_is_not_counted_as_growth(tmp_path, monkeypatch):
     def measure_resident_bytes():
         measurements.append(running.predictor._grpc_service._limiter.open_call_count * grpc_limits.CALL_OVERHEAD_BYTES)
