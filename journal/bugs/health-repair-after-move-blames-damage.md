@@ -24,4 +24,4 @@ None.
 
 ## Tests
 
-`tests/system/test_ledger_archive_checks.py::test_gap_is_reported_and_repaired_from_the_ledger` covers the notice. No test checks its wording.
+`tests/system/test_ledger_archive_checks.py::test_gap_is_reported_and_repaired_from_the_ledger` requires the notice, and that it names a move.

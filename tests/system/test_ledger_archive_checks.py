@@ -154,6 +154,9 @@ def test_gap_is_reported_and_repaired_from_the_ledger(start_cluster, tmp_path):
     delete_erasure_files(archive_directory, erasure)
     _, version = purge_user(cluster, "u2")
     wait_until(lambda: "archive_repaired" in list_problem_codes(cluster), 60)
+    with cluster.create_client() as client:
+        messages = {problem.code: problem.message for problem in client.get_status().problems}
+    assert "after a move" in messages["archive_repaired"]
     cluster.stop()
     replace_directory(cluster.data_directory, tmp_path / "snapshot")
     cluster.start()
