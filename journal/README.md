@@ -254,6 +254,7 @@ before the split into subpackages.
 - [The fault harness checks the health against the requests](decisions/fault-harness-checks-health.md)
 - [Four checks that CI lacked, and three tests that had become looser](decisions/checks-missing-from-ci.md)
 - [Review of the checks of 0.9.0](decisions/review-of-checks-0.9.0.md)
+- [Do the regression tests of 0.9.0 fail without their fixes?](decisions/tests-without-their-fixes.md)
 - [Faults at scale before the release](decisions/scale-check-0.9.0.md)
 - [What the fixes of 0.9.0 cost on the medium profile](decisions/cost-of-fixes-0.9.0.md)
 
