@@ -255,6 +255,7 @@ before the split into subpackages.
 - [Four checks that CI lacked, and three tests that had become looser](decisions/checks-missing-from-ci.md)
 - [Review of the checks of 0.9.0](decisions/review-of-checks-0.9.0.md)
 - [Do the regression tests of 0.9.0 fail without their fixes?](decisions/tests-without-their-fixes.md)
+- [Experiments on the limits that nobody had examined](decisions/unexamined-limits.md)
 - [Faults at scale before the release](decisions/scale-check-0.9.0.md)
 - [What the fixes of 0.9.0 cost on the medium profile](decisions/cost-of-fixes-0.9.0.md)
 
@@ -265,6 +266,7 @@ before the split into subpackages.
 - [Erased users outlast `--keep-days` while backups fail](bugs/failing-backups-keep-erased-users.md)
 - [A frozen reader of a very large export gives other exports 429](bugs/frozen-export-reader-blocks-exports.md)
 - [On Kubernetes, a plug-in that exhausts the memory limit kills its whole node](bugs/helm-plug-in-memory-kills-node.md)
+- [An import can fill the disks before it pauses, and live records are then refused](bugs/import-fills-disks-before-its-pause.md)
 - [The correction of a record that is numbered 0 is refused](bugs/ingest-refuses-correction-of-record-0.md)
 - [At the limit of unpurged erasures, a repeat of a purged list gets 429](bugs/leader-refuses-repeat-of-purged-list.md)
 - [One new machine beside an unmounted archive founds its cluster again](bugs/new-machine-misses-unmounted-archive.md)
@@ -844,6 +846,7 @@ No program can decide these cases. Each entry has the argument.
 - [`score` writes ids such as `=1+1` unescaped into CSV](bugs/score-writes-formulas.md)
 - [The scrub's direct reads delay acknowledgments on a very slow disk](bugs/scrub-delays-acknowledgments-on-slow-disk.md)
 - [The SDK takes a boolean mask for the ids 0 and 1](bugs/sdk-boolean-mask-erases-users.md)
+- [The SDK cancelled every attempt of a slow prediction, until its timeout](bugs/sdk-cancels-every-slow-attempt.md)
 - [Thousands of concurrent `erase` calls deliver no erasure](bugs/sdk-concurrent-erasures.md)
 - [`Client.erase` of a data frame erased its column labels](bugs/sdk-data-frame-erases-column-labels.md)
 - [Predictor discovery keeps queued SDK calls from timing out](bugs/sdk-discovery-defers-timeouts.md)

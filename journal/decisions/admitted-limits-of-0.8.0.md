@@ -3,8 +3,8 @@
 Model-run readings of 0.8.0 listed every bug and limit that its journal admitted, each check that had become weaker, and the leads from its design and from the sources of its outside services.
 This table has the state of each in 0.9.0: first losses, wrong answers and leaks, then crashes, outages and checks.
 
-A **limit** has the argument that no fix is possible. An **open** bug is in [the known issues](../../docs/known-issues.md). **Not examined** means that nobody has reproduced, fixed or excluded it.
-Of the 111 rows, 65 are fixed, 12 open, 21 limits and 11 not examined, and 2 did not happen.
+A **limit** has the argument that no fix is possible. An **open** bug is in [the known issues](../../docs/known-issues.md). **Not examined** means that nobody has reproduced, fixed or excluded it. **Not reproduced** means that a recorded attempt did not show it, which excludes nothing.
+Of the 111 rows, 68 are fixed, 13 open and 21 limits, and 2 did not happen. The rest are unresolved: 3 not reproduced, 1 measured and not fixed, and 3 not examined.
 
 | Subject | Verdict | Evidence |
 |---|---|---|
@@ -66,8 +66,8 @@ Of the 111 rows, 65 are fixed, 12 open, 21 limits and 11 not examined, and 2 did
 | gRPC buffers requests without a limit | Fixed | [Entry](../bugs/memory-has-no-bound.md). |
 | On Kubernetes, a plug-in's memory kills its whole node | Open | [Entry](../bugs/helm-plug-in-memory-kills-node.md). [Expected failure](../../tests/deploy/test_helm_chart.py). |
 | Dead letters fail by the batch | Fixed | [Entry](../bugs/kafka-dead-letters-too-large-as-batch.md). |
-| A model of 300 MB takes 4.5 GB in a store | Not examined | [Whole objects](large-fused-models.md#not-done) are still written. It was not measured again. |
-| A restarted node ended without output, once | Not examined | [The recorder's fork](last-promise-check.md) is the probable cause, and is gone. |
+| A model of 300 MB takes 4.5 GB in a store | Not fixed | [It took 3.8 GB, and 2.4 GB on a node of 8 GiB](unexamined-limits.md#a-model-of-300-mb). Most is buffers within their bound, but whole objects are still written. |
+| A restarted node ended without output, once | Fixed | [The recorder's fork killed 10 of 500 children](unexamined-limits.md#a-node-that-ended-without-output), at least one without output. Its replacement killed none. |
 | Restarted grantors stop predictions | Open | [Entry](../bugs/serving-restarted-grantors.md). [Expected failure](../../tests/services/test_predictor_isolation.py). |
 | A predictor with late sums refuses or holds requests | Fixed | [It copies another's version](../bugs/serving-late-sums-refuse-requests.md), also [while etcd elects a leader](../bugs/serving-lagging-predictor-waits.md). |
 | A predictor cannot decode the active version that it has skipped | Fixed | [Entry](../bugs/serving-skipped-version-omits-voters.md). |
@@ -79,15 +79,15 @@ Of the 111 rows, 65 are fixed, 12 open, 21 limits and 11 not examined, and 2 did
 | A request between a lease and its renewal gets 503 | Fixed | [Entry](../bugs/serving-lease-ends-before-its-renewal.md). |
 | Every voter fails its audit, and predictions stop | Limit | [An audit cannot tell nondeterminism from an erased record](../bugs/audit-failed-last-voter.md). |
 | One client's failing inputs cost others a 429 | Limit | [A failing input is known only after its call](../bugs/serving-failing-inputs-overload.md), which uses the capacity. |
-| Predictions stopped a lease early in an outage of the bucket, once | Not examined | [The report](packages-and-manual.md) has no script. [Another bug](../bugs/serving-fence-needs-bucket.md) of such outages may explain it. |
-| Predictions failed, a worker had no lease, or nodes were late, in runs on starved CPUs | Not examined | [Short pauses](../bugs/serving-short-pauses-stop-leases.md) are the likely cause, and a campaign with stalls now passes. So did one run of seed 11001, with 36 kills and power losses on three CPUs. A run of seed 9207 was stopped for lack of time, before its checks. [The other seeds](last-promise-check.md) and [the growth](lifecycle-run.md) were not repeated. |
-| The PEFT example did not answer within 30 s, at a load of 176 | Not examined | [That run](neural-wave.md) was not repeated. |
+| Predictions stopped a lease early in an outage of the bucket, once | Not reproduced | [In eight outages](unexamined-limits.md#predictions-in-an-outage-of-the-bucket), none stopped earlier than documented. [The report](packages-and-manual.md) has no script. |
+| Predictions failed, a worker had no lease, or nodes were late, in runs on starved CPUs | Not reproduced | [Short pauses](../bugs/serving-short-pauses-stop-leases.md) are the likely cause. Seed 11001 passed on three CPUs, as did [9207 and 11003 to 11006](unexamined-limits.md#the-seeds-that-had-failed-under-load), from rebuilt commands and under less load than the worst. [The growth](lifecycle-run.md) was not repeated. |
+| The PEFT example did not answer within 30 s, at a load of 176 | Fixed | [The SDK cancelled every attempt](../bugs/sdk-cancels-every-slow-attempt.md), at any load. |
 | Predictions of over 1 s in the `large` profile | Not examined | In [the eighth run](large-runs.md#the-eighth-run), only drivers whose hosts had stalled saw them. Its slow first attempts were not traced. |
 | A restore passes its space check, and runs out of space | Fixed | [It counts the models](../bugs/restore-space-check-omits-models.md). It stays an estimate, since other programs can take the space. |
 | An outage of the archive delays acknowledgments past the deadline | Limit | [Either P2 after a rollback or P6 must yield](../bugs/archive-outage-delays-acknowledgment.md). |
 | Too many erasures get no 429 | Fixed | [Entry](../bugs/erasure-overload-gets-no-429.md). |
 | A paused original's late write forks the archive | Fixed | [Entry](../bugs/identity-late-entries-fork-the-archive.md). |
-| A restore after `ledger_rolled_back` named no lost erasure, once | Not examined | [Two harmless explanations](promise-check.md), neither proven. It has not recurred. |
+| A restore after `ledger_rolled_back` named no lost erasure, once | Not reproduced | [Six of six restores named it](unexamined-limits.md#a-restore-after-ledger_rolled_back), four after a kill. One explanation was a bug that is fixed, and the other loses nothing. Which applied is unknown. |
 | Behind nginx, a second frozen gateway holds a request for an hour | Open | [Entry](../bugs/nginx-second-freeze-holds-request.md). [Expected failure](../../tests/deploy/test_nginx_chunked_bodies.py). |
 | Repairs and purges fall minutes behind on a slow link, or after a wave | Fixed | [The trainers](../bugs/store-trainers-delay-catch-up.md), and [four other causes](../bugs/store-ingest-starves-repair-and-sweeps.md). The runs on many machines were not repeated. |
 | On 8 Mbit/s, models and new writes still starve repair | Open | [Entry](../bugs/store-slow-link-starves-repair.md). [Expected failure](../../tests/services/store/test_slow_link.py). |
@@ -97,7 +97,7 @@ Of the 111 rows, 65 are fixed, 12 open, 21 limits and 11 not examined, and 2 did
 | A lagging etcd peer fails a join | Fixed | [The join waits](../bugs/etcd-join-asks-a-lagging-peer.md). The stall was etcd's, on a starved machine. |
 | A wave of 500,000 overloads the ledger | Fixed | [Entry](../bugs/ledger-large-wave-overloads-reads.md). [The eighth run](large-runs.md#the-eighth-run) had three such waves. |
 | Ingests during a wave hold the ledger's event loop | Fixed | [Entry](../bugs/ledger-selections-delay-writes.md). |
-| One node had `disk_full` while a billion records were imported onto 24 GB disks | Not examined | [The later runs](large-runs.md) do not say whether it recurred. |
+| One node had `disk_full` while a billion records were imported onto 24 GB disks | Open | [An import can also stop live records](../bugs/import-fills-disks-before-its-pause.md). [Expected failure](../../tests/services/store/test_disk_reserve.py). |
 | The leader is saturated at 200 nodes | Not examined | A [missed target](../goals.md) of speed, with [a flat profile](routine-iterations.md). 5,000,000 ids were not run again. |
 | After an upgrade or a recovery, replies to erasures wait for a scan of the ids | Limit | Only [the stored ids](damaged-id-scan.md#costs-and-limits) show a damaged spelling. Enforcement does not wait. |
 | Purges and acknowledgments fall behind erasures above the trainers' capacity | Limit | [The backlog is permanent](steady-erasures.md#on-a-cluster) at any finite capacity. The deadline still drops shards. |
@@ -107,7 +107,7 @@ Of the 111 rows, 65 are fixed, 12 open, 21 limits and 11 not examined, and 2 did
 | A pod stops before the Service has removed it | Fixed | [Entry](../bugs/helm-pod-stops-before-its-endpoint.md). |
 | The harness excused its stalls, and fault tests lost their starvation | Fixed | [Entry](../bugs/harness-excuses-its-stalls.md). |
 | The benchmark allowed a third attempt | Fixed | [Entry](../bugs/benchmark-allows-third-attempt.md). |
-| The benchmarks' client hedges past a silent gateway | Not examined | [It still does](benchmark-harness.md#failing-over-as-the-sdk-does), and reports no unhedged time. |
+| The benchmarks' client hedges past a silent gateway | Fixed | [It is that of 0.7.0 again](../bugs/benchmark-clients-avoid-slow-servers.md). |
 | No crash point lies within a purge | Fixed | [Entry](checks-missing-from-ci.md). |
 | No test floods real gateways | Fixed | [Entry](checks-missing-from-ci.md). |
 | The replay checker excuses every failed prediction of a worker | Fixed | [Entry](checks-missing-from-ci.md). |

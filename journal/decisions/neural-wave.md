@@ -93,7 +93,7 @@ The largest run, at 566bb256, had 70,000 records (`--adds-jigsaw --records 70000
 took 88 ms. The digests equalled the pool's and a new cluster's, an audit matched, and batches of 1, 7 and 40 gave the same scores. The average precisions were 0.412 and 0.974, against 0.384 and 0.966 for `subword`.
 The killed node's supervisor starts it again after a second.
 
-With the PEFT example in place of `transformer`, at a load average of 176, a request of 50 texts got no answer within 30 s after the promotion, and the run ended there. The cause is not known. On a single node at a lower load, such a request
+With the PEFT example in place of `transformer`, at a load average of 176, a request of 50 texts got no answer within 30 s after the promotion, and the run ended there. The cause was not known then, and is probably [a bug of the SDK](../bugs/sdk-cancels-every-slow-attempt.md). On a single node at a lower load, such a request
 took 1.0 to 1.2 s, with as much CPU time. A second run with the same arguments and 700 records, at a load that fell from 100 to 10, finished with no violation and no failure in 194 predictions. That does not explain the first.
 
 The benchmark's test once failed with "the plug-in did not load within 120 s". Five other programs at nice 0 were using its four CPUs, where a slot at nice 19 gets a 68th of one. At equal priority, as in CI, and with compiled kernels, it passed.

@@ -23,6 +23,9 @@ It ran no campaign, no benchmark and no cluster, so a verdict without a mutation
 | Crashes in a purge, a flood of gateways, a cut-off worker, the first requests | Stricter | 0.7.0 had none of [the four tests](checks-missing-from-ci.md). The flood freezes the leader, so a slow one is not covered. The replay checker's narrower excuse runs only by hand. |
 | The simulation's I6 | As strict in effect | It still reads a promise from the product's `Lease`, but each answer is checked too, and `promise_ignored` is a planted bug. |
 
+After this review, another model [restored 0.7.0's decisions in both clients of the benchmarks](../bugs/benchmark-clients-avoid-slow-servers.md), [ran the five seeds, and compared the CPU priorities](unexamined-limits.md).
+The verdicts above precede that work, and do not cover it.
+
 ## Made strict again
 
 `check_proposal` lets a starting predictor propose an inactive version, because the product [now does so](../bugs/serving-store-lacks-active-version.md) once a majority of the grantors is idle.

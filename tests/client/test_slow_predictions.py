@@ -1,10 +1,12 @@
 """A slow prediction keeps one predictor busy, unless that one freezes."""
 
 import asyncio
+import itertools
 
 import pytest
 
 from expunge.client import failover
+from expunge.client.endpoints import EndpointPool
 from tests.support.fake_cluster import TOKEN, create_prediction_reply
 from tests.support.waiting import wait_until_async
 
@@ -59,6 +61,23 @@ async def test_first_large_batch_goes_to_one_predictor_unless_that_is_frozen(clu
     await wait_until_async(lambda: set(slow.running) - {frozen})
     slow.is_released.set()
     assert (await call).version == 5
+
+
+async def test_duplicate_within_its_grace_time_does_not_cancel_the_first_attempt():
+    """Otherwise each attempt ends with its grace time, and a request that needs longer never finishes."""
+    attempt_numbers = itertools.count(1)
+
+    async def send_request(url):
+        attempt_number = next(attempt_numbers)
+        await asyncio.sleep(1.5 if attempt_number == 1 else 3600)
+        return attempt_number
+
+    async def send_probe(url):
+        return True
+
+    pool = EndpointPool("predictor", [f"http://predictor-{index}" for index in range(SERVER_COUNT)], 0)
+    policy = failover.RetryPolicy(60, 0.2, SERVER_COUNT, grace_seconds=0.5)
+    assert await failover.FailoverCall(pool, send_request, policy, send_probe=send_probe).run() == 1
 
 
 async def test_promotion_discards_the_measured_latencies(cluster, client):

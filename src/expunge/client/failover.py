@@ -164,28 +164,31 @@ class FailoverCall(Generic[Result]):
         return math.inf if policy.is_long_running and self._attempts else min(self._next_attempt_time, self._deadline)
 
     async def _probe_slow_attempts(self, send_probe: Callable[[str], Coroutine[Any, Any, bool]]) -> None:
-        """Keep only the oldest attempt on a live server that is slow or within its grace time.
+        """Keep the oldest attempt on a live server that is slow or within its grace time, and cancel its duplicates.
 
+        An older attempt is cancelled only if its own probe fails, so a request that is slow on every server finishes.
         Hedging resumes once no probe is answered. The first probe precedes the first duplicate.
         """
         delay_seconds = min(PROBE_INTERVAL_SECONDS, self._policy.hedge_delay_seconds / 2)
         while True:
             await asyncio.sleep(delay_seconds)
             delay_seconds = PROBE_INTERVAL_SECONDS
+            unprobed_tasks = []
             for task, endpoint in list(self._attempts.items()):
                 age_seconds = time.monotonic() - self._start_times[endpoint]
                 if self._policy.grace_seconds <= age_seconds < SLOW_ATTEMPT_SECONDS:
+                    unprobed_tasks.append(task)
                     continue
                 with contextlib.suppress(TimeoutError):
                     async with asyncio.timeout(PROBE_TIMEOUT_SECONDS):
                         is_live = await send_probe(endpoint.url)
                     if is_live and not task.done():
-                        self._cancel_other_attempts(task, age_seconds)
+                        self._cancel_other_attempts([*unprobed_tasks, task], age_seconds)
                         break
 
-    def _cancel_other_attempts(self, kept_task: asyncio.Task[Result], age_seconds: float) -> None:
+    def _cancel_other_attempts(self, kept_tasks: list[asyncio.Task[Result]], age_seconds: float) -> None:
         for task in list(self._attempts):
-            if task is not kept_task and task.cancel():
+            if task not in kept_tasks and task.cancel():
                 del self._attempts[task]
         grace_seconds, delay_seconds = self._policy.grace_seconds, PROBE_TIMEOUT_SECONDS
         if age_seconds < grace_seconds < SLOW_ATTEMPT_SECONDS:

@@ -67,7 +67,20 @@ async def test_copied_batches_leave_the_space_to_compact_ingested_ones(objects):
     assert await write_until_full(objects, "shard-0/3-segment", 15) == 15
 
 
-async def test_store_asks_for_compaction_before_it_refuses_batches(cluster, objects, monkeypatch):
+@pytest.mark.parametrize(
+    "late_batch_count",
+    [
+        0,
+        pytest.param(
+            4,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="journal/bugs/import-fills-disks-before-its-pause.md"
+            ),
+        ),
+    ],
+)
+async def test_store_asks_for_compaction_before_it_refuses_batches(cluster, objects, monkeypatch, late_batch_count):
+    """The late batches are those that the leader has admitted before it gets the stores' reports."""
     monkeypatch.setattr(directory, "_IMPORT_MARGIN_BYTES", 3 * len(OBJECT_DATA))
 
     async def count_requests():
@@ -80,6 +93,7 @@ async def test_store_asks_for_compaction_before_it_refuses_batches(cluster, obje
         await objects.put(f"batches/1-batch-{batch_count}", OBJECT_DATA)
         batch_count += 1
     assert batch_count >= 12
+    batch_count += await write_until_full(objects, "batches/1-batch-late", late_batch_count)
     # The compaction writes about as much again before any batch is deleted, and live records are still accepted.
     for shard_index in range(batch_count):
         await objects.put(f"shard-{shard_index}/2-segment", OBJECT_DATA)
