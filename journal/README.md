@@ -590,6 +590,7 @@ No program can decide these cases. Each entry has the argument.
 - [A Kafka message's validity depends on its neighbors](bugs/kafka-validity-depends-on-neighbors.md)
 - [A flipped bit in a cached kernel makes an erasure erase nobody](bugs/kernel-cache-has-no-checksum.md)
 - [A large prediction with null `features` is refused](bugs/large-prediction-with-null-features.md)
+- [A replaced cluster's late entry counts as a rollback or a fork of its replacement](bugs/late-entry-counts-as-rollback.md)
 - [A leader that accepts no new connections keeps leading](bugs/leader-accepts-no-new-connections.md)
 - [Two controllers that cannot do the work alternate as leader](bugs/leader-alternates-across-cut-link.md)
 - [A running cluster never notices a rule that expires its ledger archive](bugs/leader-misses-lifecycle-rule-of-archive.md)

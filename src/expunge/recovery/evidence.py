@@ -23,7 +23,7 @@ from expunge.control.state.results import load_results
 from expunge.control.state.shard_table import ShardTable
 from expunge.control.state.write_batch import WriteBatch, load_values
 from expunge.control.versions.tracker import VersionTracker
-from expunge.formats import Batch, ErasureDetails, LedgerEntry, LedgerHead, ShardCopy, VersionHistory
+from expunge.formats import EPOCH_SHIFT, Batch, ErasureDetails, LedgerEntry, LedgerHead, ShardCopy, VersionHistory
 from expunge.protocol import UnreadData
 from expunge.storage.archive.ledger_archive import ArchiveRecord
 
@@ -195,11 +195,23 @@ class Evidence:
         return not self.metadata.stored or self.metadata.commit_number < self.nodes.commit_number
 
     def is_archive_ahead(self) -> bool:
-        """Return whether an archive knows a later commit than the old state."""
+        """Return whether an archive has a commit that the old state lacks."""
+        return self._has_archived_commit(min_commit_number=0)
+
+    def is_state_rolled_back(self) -> bool:
+        """Return whether such a commit is one of the archives' last epoch, rather than an earlier leader's late entry.
+
+        The last epoch has not applied a late entry, because that would have started another one.
+        """
+        last_epoch = max((archive.version for archive in self.archives), default=0) >> EPOCH_SHIFT
+        return self._has_archived_commit(min_commit_number=last_epoch << EPOCH_SHIFT)
+
+    def _has_archived_commit(self, min_commit_number: int) -> bool:
+        """`min_commit_number` applies only to entries."""
         state, head = self.metadata, self.metadata.header.ledger_head
         entries = (entry for archive in self.archives for entry in archive.ledger.entries.values())
         return any(state.is_behind(archive.version, archive.change_number) for archive in self.archives) or any(
-            entry.parent_head == head for entry in entries
+            entry.parent_head == head and entry.commit_number >= min_commit_number for entry in entries
         )
 
     def requires_new_epoch(self) -> bool:

@@ -87,7 +87,7 @@ def _is_rollback_archived(evidence: Evidence) -> bool:
     if evidence.has_unread_archive:
         return False  # Another archive may be that of a later history.
     if not evidence.is_metadata_behind_nodes():
-        return evidence.is_archive_ahead()
+        return evidence.is_state_rolled_back()
     nodes = evidence.nodes
     # An interrupted restore leaves intact metadata behind the nodes, whose watermark may lack its last change.
     change_number = max(nodes.change_number or 0, evidence.metadata.header.change_number)

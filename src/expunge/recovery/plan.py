@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from expunge.control.state.recovery_report import RecoveryRecord
 from expunge.control.state.skipped_attempts import add_skipped_attempts
 from expunge.errors import ArchiveForkedError, LedgerRolledBackError, RolledBackError
-from expunge.formats import BATCH_GROUP, create_object_key, find_cutoff_day
+from expunge.formats import BATCH_GROUP, EPOCH_SHIFT, LedgerEntry, create_object_key, find_cutoff_day
 from expunge.protocol import UnreadData
 from expunge.recovery.erasures import ErasurePlan, plan_erasures
 from expunge.recovery.evidence import Evidence, Inventory
@@ -101,10 +101,18 @@ def _describe_ledger_loss(evidence: Evidence, history: History) -> str | None:
     return None
 
 
+def _list_archived_entries(evidence: Evidence, history: History) -> list[LedgerEntry]:
+    """Omit an earlier leader's late entry if the plan merges it, and a later epoch has archived that sequence."""
+    entries = {head: entry for archive in evidence.archives for head, entry in archive.ledger.entries.items()}
+    shared_heads = entries.keys() & history.ledger.chain.keys() if evidence.requires_new_epoch() else ()
+    epochs = {head.sequence: entries[head].commit_number >> EPOCH_SHIFT for head in shared_heads}
+    return [entry for entry in entries.values() if entry.commit_number >> EPOCH_SHIFT >= epochs.get(entry.sequence, 0)]
+
+
 def _find_fork(evidence: Evidence, history: History) -> RolledBackError | None:
     moved_ids = {erasure.id for entry in history.ledger.new_entries for erasure in entry.erasures}
     old_entries = (entry for entry in history.ledger.chain.values() if entry.commit_number < history.epoch_start)
-    archived_entries = [entry for archive in evidence.archives for entry in archive.ledger.entries.values()]
+    archived_entries = _list_archived_entries(evidence, history)
     archived_ids = {erasure.id for entry in archived_entries for erasure in entry.erasures}
     if moved_ids.isdisjoint(archived_ids) and find_cutoff_day(archived_entries) <= find_cutoff_day(old_entries):
         return None
@@ -119,7 +127,7 @@ def _find_later_objects(evidence: Evidence, shards: ShardPlan) -> RolledBackErro
     inventory = evidence.inventory
     if not evidence.is_archive_ahead():
         return None
-    if inventory.absent_names:
+    if inventory.absent_names and (evidence.is_state_rolled_back() or shards.missing_keys):
         reason = f"the stores of {inventory.absent_names} may hold later objects, and do not answer; start them"
     elif inventory.last_attempt_id > evidence.metadata.header.reserved_attempt_id:
         reason = "a node or the bucket has kept later objects"
