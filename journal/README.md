@@ -264,6 +264,7 @@ before the split into subpackages.
 - [A backup from before a retrain identifies the erased user](bugs/backup-identifies-untrained-erasure.md)
 - [A dead letter keeps its user's data after the erasure](bugs/dead-letters-keep-erased-data.md)
 - [Erased users outlast `--keep-days` while backups fail](bugs/failing-backups-keep-erased-users.md)
+- [Repeated failovers during a wave keep a build from starting](bugs/failovers-in-a-wave-starve-a-build.md)
 - [A frozen reader of a very large export gives other exports 429](bugs/frozen-export-reader-blocks-exports.md)
 - [On Kubernetes, a plug-in that exhausts the memory limit kills its whole node](bugs/helm-plug-in-memory-kills-node.md)
 - [An import can fill the disks before it pauses, and live records are then refused](bugs/import-fills-disks-before-its-pause.md)
@@ -273,10 +274,12 @@ before the split into subpackages.
 - [Behind nginx, a long request whose second gateway freezes too waits for an hour](bugs/nginx-second-freeze-holds-request.md)
 - [A plug-in's undeclared file changes, and one version gives two scores](bugs/plug-in-undeclared-file-changes-scores.md)
 - [A restore revives erased users while `archive_pointer_missing` lasts](bugs/restore-misses-archive-without-pointer.md)
+- [A restore that barely passes its space check can run out of space](bugs/restore-space-check-has-no-margin.md)
 - [A service hangs if a new thread dies for lack of memory](bugs/service-hangs-at-thread-start.md)
 - [Predictions stop if grantors restart while no leader can commit](bugs/serving-restarted-grantors.md)
 - [A single erasure waits for a burst of short lists](bugs/single-erasure-waits-for-short-lists.md)
 - [A stalled gRPC client stops every other client's calls](bugs/stalled-grpc-client-holds-all-reads.md)
+- [A store's crash before an outage of the bucket delays erasures until their deadline](bugs/store-crash-loses-model-copies.md)
 - [On a slow link, models and new writes leave repair too little](bugs/store-slow-link-starves-repair.md)
 - [One slow link delays the whole sums of every node](bugs/sums-wait-for-slow-link.md)
 
@@ -640,6 +643,7 @@ No program can decide these cases. Each entry has the argument.
 - [`erase --file` took an unusual id above the header for a title](bugs/lists-unusual-id-above-header.md)
 - [`erase --file` refuses a request with an unusual name as a total](bugs/lists-unusual-name-is-refused.md)
 - [A lost base blocks a drain without being named](bugs/lost-base-blocks-drain-unnamed.md)
+- [The manual omits that a restore can lose the counts of an erasure in flight](bugs/manual-omits-counts-lost-in-flight.md)
 - [Exports, large ingests and gRPC calls take gigabytes without a refusal](bugs/memory-has-no-bound.md)
 - [A node's copy of a model hides its loss from the bucket](bugs/model-copy-hides-loss-from-bucket.md)
 - [A PyTorch module's NumPy attribute gives one version two scores](bugs/models-array-attribute-changes-scores.md)

@@ -4,7 +4,7 @@ Model-run readings of 0.8.0 listed every bug and limit that its journal admitted
 This table has the state of each in 0.9.0: first losses, wrong answers and leaks, then crashes, outages and checks.
 
 A **limit** has the argument that no fix is possible. An **open** bug is in [the known issues](../../docs/known-issues.md). **Not examined** means that nobody has reproduced, fixed or excluded it. **Not reproduced** means that a recorded attempt did not show it, which excludes nothing.
-Of the 111 rows, 68 are fixed, 13 open and 21 limits, and 2 did not happen. The rest are unresolved: 3 not reproduced, 1 measured and not fixed, and 3 not examined.
+Of the 111 rows, 67 are fixed, 14 open and 21 limits, and 2 did not happen. The rest are unresolved: 3 not reproduced, 1 measured and not fixed, and 3 not examined.
 
 | Subject | Verdict | Evidence |
 |---|---|---|
@@ -83,7 +83,7 @@ Of the 111 rows, 68 are fixed, 13 open and 21 limits, and 2 did not happen. The 
 | Predictions failed, a worker had no lease, or nodes were late, in runs on starved CPUs | Not reproduced | [Short pauses](../bugs/serving-short-pauses-stop-leases.md) are the likely cause. Seed 11001 passed on three CPUs, as did [9207 and 11003 to 11006](unexamined-limits.md#the-seeds-that-had-failed-under-load), from rebuilt commands and under less load than the worst. [The growth](lifecycle-run.md) was not repeated. |
 | The PEFT example did not answer within 30 s, at a load of 176 | Fixed | [The SDK cancelled every attempt](../bugs/sdk-cancels-every-slow-attempt.md), at any load. |
 | Predictions of over 1 s in the `large` profile | Not examined | In [the eighth run](large-runs.md#the-eighth-run), only drivers whose hosts had stalled saw them. Its slow first attempts were not traced. |
-| A restore passes its space check, and runs out of space | Fixed | [It counts the models](../bugs/restore-space-check-omits-models.md). It stays an estimate, since other programs can take the space. |
+| A restore passes its space check, and runs out of space | Open | [It counts the models](../bugs/restore-space-check-omits-models.md), but [has no margin](../bugs/restore-space-check-has-no-margin.md). [Expected failure](../../tests/services/store/test_disk_reserve.py). |
 | An outage of the archive delays acknowledgments past the deadline | Limit | [Either P2 after a rollback or P6 must yield](../bugs/archive-outage-delays-acknowledgment.md). |
 | Too many erasures get no 429 | Fixed | [Entry](../bugs/erasure-overload-gets-no-429.md). |
 | A paused original's late write forks the archive | Fixed | [Entry](../bugs/identity-late-entries-fork-the-archive.md). |

@@ -54,3 +54,18 @@ async def test_owners_fetch_copies_which_outlast_the_uploader_and_are_swept(tmp_
         # The nodes' lack of a copy says nothing about the bucket.
         with pytest.raises(BucketReadError):
             await objects.get(models[0])
+
+
+@pytest.mark.xfail(strict=True, raises=BucketReadError, reason="journal/bugs/store-crash-loses-model-copies.md")
+async def test_copy_of_a_new_model_survives_a_crash_of_its_uploader(tmp_path, mock_s3):
+    async with run_store_cluster(tmp_path, 3, BUFFERED_OPTIONS, s3=mock_s3.config) as cluster:
+        shards = Shards(cluster)
+        await shards.publish_models(range(1))
+        model = shards.voters[0].reference
+        has_file = 0 in cluster.list_holders(model.key)
+        await cluster.stop_nodes(0)
+        if not has_file:  # A stop may flush the buffers, which a crash discards.
+            cluster.get_path(0, model.key).unlink(missing_ok=True)
+        await cluster.start_nodes(0)
+        mock_s3.intercept_request = lambda request: (403, "AccessDenied")
+        assert len(await cluster.open_objects(1).get(model)) == model.size

@@ -1,5 +1,6 @@
 """Ingest leaves the space that the jobs of an erasure need."""
 
+import asyncio
 import os
 import shutil
 
@@ -7,6 +8,7 @@ import pytest
 
 from expunge.errors import DiskFullError
 from expunge.services.store import directory
+from expunge.services.store.object_disk import ObjectDisk
 from tests.support.store_cluster import run_store_cluster
 
 DISK_BYTES = 1_000_000
@@ -98,3 +100,31 @@ async def test_store_asks_for_compaction_before_it_refuses_batches(cluster, obje
     for shard_index in range(batch_count):
         await objects.put(f"shard-{shard_index}/2-segment", OBJECT_DATA)
     assert await write_until_full(objects, "batches/3-batch", 1) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=DiskFullError, reason="journal/bugs/restore-space-check-has-no-margin.md")
+async def test_written_bytes_of_a_pending_write_are_counted_once(tmp_path, monkeypatch):
+    usage, write_group = shutil.disk_usage(tmp_path), ObjectDisk.write_group
+    is_written, may_finish = asyncio.Event(), asyncio.Event()
+
+    def get_disk_usage(path):
+        """Return the usage of a disk with room for two segments."""
+        return usage._replace(free=len(OBJECT_DATA) * (2 - len(list(tmp_path.rglob("*-segment-*")))))
+
+    async def delay_first_write(*arguments):
+        await write_group(*arguments)
+        if not is_written.is_set():
+            is_written.set()
+            await may_finish.wait()
+
+    async with run_store_cluster(tmp_path, 1) as cluster:
+        monkeypatch.setattr(shutil, "disk_usage", get_disk_usage)
+        monkeypatch.setattr(ObjectDisk, "write_group", delay_first_write)
+        objects = cluster.open_objects()
+        first_write = asyncio.create_task(objects.put("shard-0/1-segment-0", OBJECT_DATA))
+        await is_written.wait()
+        try:
+            await objects.put("shard-1/2-segment-0", OBJECT_DATA)
+        finally:
+            may_finish.set()
+            await first_write
