@@ -19,7 +19,7 @@ That takes minutes for a large model, and lasts for as long as no trainer can ru
 
 An unpin keeps a failure, and sets `are_checks_repeated`. The refusal of predictions and `model_nonconforming` last until the checks pass, and a promotion waits as before.
 
-A rejected plug-in keeps its serving pin until then. No predictor would set a new one, and a version without a pin is not loaded, so erasures would wait for it.
+The first fix also kept the serving pin until then, which [refused a changed file](models-unpin-keeps-old-file-digests.md).
 
 ## Cost
 

@@ -101,11 +101,34 @@ def test_failure_counts_until_the_checks_that_an_unpin_repeats_have_ended(next_e
     status = create_status(driver.machine, "node-0", 0)
     assert "model_nonconforming" in [problem.code for problem in status.problems]
     assert status.ensembles[0].has_pending_checks
-    # Predictors refuse such a version. Without a serving pin they could not load it, so erasures would wait.
-    assert (get_ensemble().is_rejected, get_ensemble().serving_pin) == (True, FINGERPRINT)
+    assert (get_ensemble().is_rejected, get_ensemble().serving_pin) == (True, None)
     driver.run_iteration(protocol.ReportModelCheck(DEFAULT_ENSEMBLE_ID, next_error, FINGERPRINT))
     assert (get_ensemble().check_error, get_ensemble().has_pending_checks) == (next_error, False)
-    assert get_ensemble().serving_pin == (FINGERPRINT if next_error else None)
+    assert (get_ensemble().is_rejected, get_ensemble().serving_pin) == (bool(next_error), None)
+
+
+@pytest.mark.parametrize("outcome", ["pending", "failed", "passed", "waived"])
+def test_unpin_of_a_rejected_plug_in_lets_a_changed_file_be_pinned(outcome):
+    old_fingerprint, new_fingerprint = (replace(FINGERPRINT, file_digests=(("base", item),)) for item in (b"1", b"2"))
+    driver = ControlDriver(model=ModelConfig("package:Model"))
+    driver.replace_leader()
+    driver.run_iteration(protocol.PinModel(DEFAULT_ENSEMBLE_ID, "serving", old_fingerprint))
+    driver.run_iteration(protocol.ReportModelCheck(DEFAULT_ENSEMBLE_ID, "it fails", old_fingerprint))
+    driver.run_iteration(protocol.UnpinEnsemble(DEFAULT_ENSEMBLE_NAME))
+    if outcome == "pending":
+        driver.run_iteration(protocol.PinModel(DEFAULT_ENSEMBLE_ID, "training", new_fingerprint))
+    elif outcome == "waived":
+        driver.config = replace(driver.config, serving=ServingConfig(allow_nonconforming_model=True))
+        driver.replace_leader()
+        for _ in range(20):
+            driver.advance_time(TICK_SECONDS)
+        driver.run_iteration(protocol.PinModel(DEFAULT_ENSEMBLE_ID, "serving", new_fingerprint))
+    else:
+        error = "it fails again" if outcome == "failed" else ""
+        driver.run_iteration(protocol.ReportModelCheck(DEFAULT_ENSEMBLE_ID, error, new_fingerprint))
+    ensemble = driver.machine.shards.catalog.get_ensemble(None)
+    assert {ensemble.training_pin, ensemble.serving_pin} == {new_fingerprint, None}
+    assert ensemble.is_rejected == (outcome in ("pending", "failed"))
 
 
 def test_promotion_waits_for_the_checks_that_an_unpin_repeats():

@@ -420,6 +420,22 @@ async def test_founding_plug_in_that_fails_its_background_checks_is_not_served(t
         assert await wait_for_scores(running, min_version=plane.commit_version({})) == scores
 
 
+@each_aggregation
+async def test_rejected_version_without_a_pin_is_applied_and_not_scored(tmp_path, aggregation):
+    async with start_predictor(tmp_path, create_plug_in_config(tmp_path, aggregation)) as running:
+        plane, predictor = running.plane, running.predictor
+        scores, pinned_catalog = await wait_for_scores(running), plane.catalog
+        ensemble = replace(plane.catalog.ensembles[0], check_error="it fails", must_pass_checks=True, serving_pin=None)
+        plane.catalog = replace(plane.catalog, ensembles=(ensemble,))
+        version = plane.commit_version({})
+        await wait_until(lambda: predictor.get_version() == version)
+        assert (await running.predict_texts(min_version=version)).status == 503
+        await wait_until(predictor._loader.list_model_errors)
+        assert not any(isinstance(request, protocol.PinModel) for request in plane.requests)
+        plane.catalog = pinned_catalog
+        assert await wait_for_scores(running, min_version=plane.commit_version({})) == scores
+
+
 def test_inputs_reach_the_process_unchanged():
     texts, features = pack_texts(["a", "", "привет"]), np.arange(6, dtype=np.float32).reshape(3, 2)
     for inputs in (texts, features, TextsWithFeatures(texts, features, np.array([True, False, True]))):

@@ -186,11 +186,9 @@ class EnsembleManager:
         ensemble = self._shards.catalog.get_ensemble(request.name)
         self.history.check_revision(request.revision, ensemble.name)
         self.history.record_change(ensemble.name)
-        # No predictor pins a rejected plug-in, and none loads a version without a pin, so erasures would wait.
-        serving_pin = ensemble.serving_pin if ensemble.is_rejected else None
         check_error = ensemble.check_error or None
         ensemble = replace(ensemble, check_error=check_error, are_checks_repeated=bool(check_error))
-        self._update_ensemble(replace(ensemble, training_pin=None, serving_pin=serving_pin), "unpin")
+        self._update_ensemble(replace(ensemble, training_pin=None, serving_pin=None), "unpin")
 
     def set_thresholds(self, request: SetThresholds) -> None:
         ensemble = self._shards.catalog.get_ensemble(request.name)
@@ -206,15 +204,13 @@ class EnsembleManager:
 
     def record_model_check(self, request: ReportModelCheck) -> None:
         ensemble = add_pin(self._get_ensemble(request.ensemble_id), "training", request.fingerprint)
-        completes_unpin = ensemble.is_rejected and ensemble.are_checks_repeated and not request.error
         ensemble = replace(
             ensemble,
-            serving_pin=None if completes_unpin else ensemble.serving_pin,
             check_error=request.error,
             must_pass_checks=ensemble.must_pass_checks and bool(request.error),
             are_checks_repeated=False,
         )
-        self._update_ensemble(ensemble, "unpin" if completes_unpin else None)
+        self._update_ensemble(ensemble)
 
     def _get_ensemble(self, ensemble_id: int) -> EnsembleDefinition:
         if (ensemble := self._shards.catalog.find_ensemble(ensemble_id)) is None:

@@ -172,7 +172,7 @@ class EnsembleLoader:
             return
         pending = self._create_pending_version(version, definition)
         ensemble = await self._prepare_ensemble(loader.decode_ensemble(dict(pending.voters), stripes))
-        if self._loader is loader and self._can_serve(pending):
+        if self._loader is loader and self._can_load(pending):
             self._pending_versions.setdefault(version.version, pending)
             self._finish_version(pending, self._ensembles.store_result(pending.voters, ensemble))
             self._cancel_superseded_loads()
@@ -276,7 +276,7 @@ class EnsembleLoader:
         for number, pending in sorted(self._pending_versions.items()):
             if number not in (served_version, self._latest.version):
                 del self._pending_versions[number]
-            elif self._loader is None or pending.is_attempted or not self._can_serve(pending):
+            elif self._loader is None or pending.is_attempted or not self._can_load(pending):
                 continue
             # Without a task, because each iteration of the event loop takes tens of milliseconds under overload.
             elif ensemble := self._ensembles.find_result(pending.voters):
@@ -287,8 +287,8 @@ class EnsembleLoader:
                 pending.is_attempted, pending.attempt_time = True, time.monotonic()
                 self._running_loads[pending] = self._resources.tasks.create_task(self._attempt_load(pending))
 
-    def _can_serve(self, pending: _PendingVersion) -> bool:
-        return self._host is None or self._host.can_serve(pending.definition, pending.version.catalog)
+    def _can_load(self, pending: _PendingVersion) -> bool:
+        return self._host is None or self._host.can_load(pending.definition, pending.version.catalog)
 
     def _cancel_abandoned_load(self, served_version: int) -> bool:
         """Return whether a slot became free. The oldest load continues, so that some load ends however slow all are."""

@@ -99,6 +99,10 @@ class PlugInHost:
         specification, description = self._get_definition().specification, self._description
         return description and create_described_fusion(specification, description, create_score_function)
 
+    def can_load(self, definition: EnsembleDefinition, catalog: Catalog) -> bool:
+        """A rejected version is never scored, so it needs no pin. It is loaded so that no erasure waits for a lease."""
+        return definition.is_rejected or self.can_serve(definition, catalog)
+
     def can_serve(self, definition: EnsembleDefinition, catalog: Catalog) -> bool:
         """Return whether the last process matches the pin of a version with `definition` and `catalog`."""
         if self._started is None or definition.serving_pin is None:
@@ -131,7 +135,7 @@ class PlugInHost:
             self._ensembles.add(remote)
 
     def compute_scores(self, ensemble: "PinnedEnsemble", inputs: Inputs) -> Array:
-        if ensemble.definition.is_rejected:  # Such a version is still loaded, so that no erasure waits for a lease.
+        if ensemble.definition.is_rejected:
             raise PlugInUnavailableError("the plug-in has failed its conformance checks")
         started = self._started
         if self.can_serve(ensemble.definition, ensemble.catalog):
