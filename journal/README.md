@@ -822,6 +822,7 @@ No program can decide these cases. Each entry has the argument.
 - [The leader repeats an addition that the operator has reverted](bugs/reverted-automatic-addition-restarts.md)
 - [A rollback changes the times of an unpurged erasure](bugs/rollback-changes-acknowledged-at.md)
 - [After a rollback that lost nothing, every bucket backup is partial](bugs/rollback-makes-every-backup-partial.md)
+- [A rollback is missed if the archive's outage began just after the start](bugs/rollback-misses-start-before-outage.md)
 - [A rollback that has lost records reports none, and a late request clears a report](bugs/rollback-reports-no-loss.md)
 - [A rollback test starts its late node during the recovery](bugs/rollback-test-starts-a-node-during-the-recovery.md)
 - [A rollout that follows the probes loses the quorum for good](bugs/rollout-by-probes-loses-quorum.md)

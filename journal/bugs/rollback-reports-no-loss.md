@@ -23,7 +23,7 @@ The simulation (seed 2000436) then found a false report after an interrupted res
 
 Rejected: a marker of a clean stop in the archive. A successor that cannot reach the archive could not remove it, and would still acknowledge ingests.
 
-A rollback to a snapshot from within the outage remains undetectable: nothing outside the disks has changed since.
+A rollback to a snapshot from within the outage remains undetectable: nothing outside the disks has changed since. [An outage just after a start](rollback-misses-start-before-outage.md) needed another fix.
 
 ## Cost
 

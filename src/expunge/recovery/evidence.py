@@ -65,6 +65,8 @@ class ArchiveContents:
     disks: Sequence[MemberRecord] = ()
     # See `Claim.lease_seconds`. 0 for the archive of this cluster's parent.
     lease_seconds: float = 0
+    # See `LedgerArchive.write_takeover`.
+    takeover_number: int = 0
 
 
 @dataclass(frozen=True)
@@ -113,9 +115,10 @@ class OldState:
         keys = [shard.record.manifest.key for shard in self.shards if shard.record.manifest]
         return keys + [batch.object.reference.key for batch in self.batches]
 
-    def is_behind(self, version: int, change_number: int | None) -> bool:
-        """Return whether a commit with these values is a later one."""
-        return version > self.version_history.version or (change_number or 0) > self.header.change_number
+    def is_behind(self, version: int, change_number: int | None, commit_number: int) -> bool:
+        """Return whether a commit with one of these values is a later one."""
+        has_later_change = (change_number or 0) > self.header.change_number
+        return version > self.version_history.version or has_later_change or commit_number > self.commit_number
 
 
 class StoredManifest(NamedTuple):
@@ -210,9 +213,9 @@ class Evidence:
         """`min_commit_number` applies only to entries."""
         state, head = self.metadata, self.metadata.header.ledger_head
         entries = (entry for archive in self.archives for entry in archive.ledger.entries.values())
-        return any(state.is_behind(archive.version, archive.change_number) for archive in self.archives) or any(
-            entry.parent_head == head and entry.commit_number >= min_commit_number for entry in entries
-        )
+        return any(
+            state.is_behind(item.version, item.change_number, item.takeover_number) for item in self.archives
+        ) or any(entry.parent_head == head and entry.commit_number >= min_commit_number for entry in entries)
 
     def requires_new_epoch(self) -> bool:
         """Return whether the old state must be replaced. Behind an unread archive, the disks may be rolled back."""

@@ -64,7 +64,13 @@ class LedgerCopies:
         disks = await archive.read_disk_list() if is_own else []
         lease_seconds = claim.get_max_lease_seconds() if is_own and (claim := await archive.read_claim()) else 0
         return ArchiveContents(
-            contents, archive.version, archive.change_number, archive.last_sequence, disks, lease_seconds
+            contents,
+            archive.version,
+            archive.change_number,
+            archive.last_sequence,
+            disks,
+            lease_seconds,
+            archive.takeover_number,
         )
 
     def add_items(self, contents: LedgerContents, items: Iterable[LedgerItem]) -> None:

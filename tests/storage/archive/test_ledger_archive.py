@@ -91,7 +91,7 @@ async def test_archive_is_opened_from_its_last_block_and_compaction_keeps_its_co
     files.calls.clear()
     reopened = await reopen_archive(files)
     assert (reopened.head, reopened.version) == (archive.head, 1000)
-    assert [name for name, _ in files.calls] == ["list_names"] * 4
+    assert [name for name, _ in files.calls] == ["list_names"] * 5
     for kind in ("entries", "erasures"):
         assert len(await files.list_names(f"{archive.id}/000000_{kind}_000000000")) == 1
     assert await read_chain(files) == items

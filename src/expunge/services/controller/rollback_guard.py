@@ -72,15 +72,15 @@ class RollbackGuard:
         self.reservation: VersionReservation | None = None
         # Set by the same check. The archive's statuses of the erasures that the state has yet to report as retrained.
         self.archived_statuses: list[ErasureStatus] = []
-        # The archive to which `record_takeover` must still write `reservation`.
-        self._unreserved_archive: LedgerArchive | None = None
+        # The archive to which `record_takeover` must still write.
+        self._start_archive: LedgerArchive | None = None
 
     async def check_state(self, position: Position, leader_id: bytes) -> Position:
         """Bring the state at `position` and the ledger up to date, and return the position from which to take over.
 
         Raises RolledBackError if that needs an operator.
         """
-        self._unreserved_archive, self.archived_statuses = None, []
+        self._start_archive, self.archived_statuses = None, []
         if not self.is_at_rest and not self.suspects_rollback:
             await self._check_membership()
             return position
@@ -108,7 +108,7 @@ class RollbackGuard:
         await self.bucket_move.check_objects(state)
         await self._prepare_archive(state, search, log.position)
         self.suspects_rollback = False
-        self.is_at_rest = self._unreserved_archive is not None
+        self.is_at_rest = self._start_archive is not None
         return log.position
 
     async def _check_membership(self) -> None:
@@ -146,14 +146,16 @@ class RollbackGuard:
                 raise UnavailableError(search.error)
         return search
 
-    async def record_takeover(self) -> None:
+    async def record_takeover(self, commit_number: int) -> None:
         """Call this between a takeover and the first commit of its term.
 
         Only the winner writes a reservation that skips nothing, or its rivals would take it for an earlier start's.
         """
-        if self._unreserved_archive and self.reservation:
+        if self._start_archive and self.reservation:
             with self._apply_override(), self._report_archive_errors():
-                await self._unreserved_archive.write_reservation(self.reservation.first_version)
+                if not self.reservation.skips_versions:
+                    await self._start_archive.write_reservation(self.reservation.first_version)
+                await self._start_archive.write_takeover(commit_number)
         self.is_at_rest = False
         self.clone_check.record_boot_id()
 
@@ -170,8 +172,7 @@ class RollbackGuard:
             archive = await self.archive_client.prepare_archive(state.header.ledger_head, version, merged_heads)
             if reservation.skips_versions:
                 await archive.write_reservation(reservation.first_version)
-            else:
-                self._unreserved_archive = archive
+            self._start_archive = archive
         self.reservation = reservation
 
     async def watch_ledger(self, log: CommitLog, get_head: Callable[[], LedgerHead]) -> None:
@@ -198,7 +199,7 @@ class RollbackGuard:
         if await find_missing_entry(self._ledger, head, state.commit_number):
             return False
         for archive in search.archives:
-            is_ahead = state.is_behind(archive.version, archive.change_number)
+            is_ahead = state.is_behind(archive.version, archive.change_number, archive.takeover_number)
             if is_ahead or not await is_archive_on_chain(self._ledger, archive, head):
                 return False
         return True

@@ -194,7 +194,7 @@ class Controller:
         position = await self._check_state(await self._wait_for_leader_timeout(standby))
         state = await standby.take_over(position, self._create_leader_id())
         self._log, self._standby = standby.log, self._create_standby()
-        await self._guard.record_takeover()
+        await self._guard.record_takeover(self._log.position.commit_number)
         monitor = LedgerOutageMonitor(self._pool, self._view, self._settings.node.name)
         self._leadership = Leadership(
             self._settings,

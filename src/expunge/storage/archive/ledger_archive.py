@@ -18,6 +18,7 @@ the tombstone key. `migrations/old_archives.py` finds those of an earlier releas
     changes/CHANGE_NUMBER                                  empty; see `HeaderRecord.change_number`
     reservations/VERSION                                   empty; the first version of the last start
     starts/VERSION                                         empty; like it, but committed; shows a second writer
+    takeovers/COMMIT_NUMBER                                empty; the last start's takeover, written before it serves
     GENERATION_entries_BLOCK/FIRST_LAST_DIGEST_VERSION     the entries with sequences FIRST to LAST
     GENERATION_erasures_BLOCK/DIGEST                       records of erasures, one for each state
 
@@ -199,6 +200,8 @@ class LedgerArchive:
         self.version = 0
         # None in an archive of release 0.2.0.
         self.change_number: int | None = None
+        # See `write_takeover`. 0 if only releases before 0.9.0 have started.
+        self.takeover_number = 0
         # The sequence of the watermark that `load_position` found.
         self._watermark_sequence = 0
         self._disk_list_lock = asyncio.Lock()
@@ -215,7 +218,7 @@ class LedgerArchive:
         return bool(self._watermark_names or self.head.sequence)
 
     async def load_position(self) -> None:
-        """Set `head`, `version` and `change_number`, from file names alone."""
+        """Set `head`, `version`, `change_number` and `takeover_number`, from file names alone."""
         self._watermark_names = await self._files.list_names(f"{self.id}/watermarks")
         watermarks = []
         for name in self._watermark_names:
@@ -240,7 +243,10 @@ class LedgerArchive:
         self.head = last_file.head if last_file else LedgerHead()
         versions = [watermark.version for watermark in watermarks] + [file.version for file in entry_files]
         self.version = max(versions, default=0)
-        self._stored_change_numbers = await self._list_numbers("changes")
+        self._stored_change_numbers, takeover_numbers = await asyncio.gather(
+            self._list_numbers("changes"), self._list_numbers("takeovers")
+        )
+        self.takeover_number = max(takeover_numbers, default=0)
         self.change_number = max(self._stored_change_numbers, default=None)
 
     async def read_position(self) -> tuple[LedgerHead, int]:
@@ -476,6 +482,10 @@ class LedgerArchive:
     async def write_reservation(self, first_version: int) -> None:
         """Record that the versions from `first_version` on may be used. Unlike `version`, it is not yet committed."""
         await self._raise_number("reservations", first_version)
+
+    async def write_takeover(self, commit_number: int) -> None:
+        """Record a start's committed takeover. It shows a rollback even if an outage prevents every later write."""
+        await self._raise_number("takeovers", commit_number)
 
     async def put_erasures(self, erasures: Iterable[ErasureDetails]) -> None:
         """Store finished erasures, whose receipts would otherwise be lost with the ledger."""
