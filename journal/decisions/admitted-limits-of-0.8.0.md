@@ -97,7 +97,7 @@ Of the 111 rows, 67 are fixed, 14 open and 21 limits, and 2 did not happen. The 
 | A lagging etcd peer fails a join | Fixed | [The join waits](../bugs/etcd-join-asks-a-lagging-peer.md). The stall was etcd's, on a starved machine. |
 | A wave of 500,000 overloads the ledger | Fixed | [Entry](../bugs/ledger-large-wave-overloads-reads.md). [The eighth run](large-runs.md#the-eighth-run) had three such waves. |
 | Ingests during a wave hold the ledger's event loop | Fixed | [Entry](../bugs/ledger-selections-delay-writes.md). |
-| One node had `disk_full` while a billion records were imported onto 24 GB disks | Open | [An import can also stop live records](../bugs/import-fills-disks-before-its-pause.md). [Expected failure](../../tests/services/store/test_disk_reserve.py). |
+| One node had `disk_full` while a billion records were imported onto 24 GB disks | Open | [An import can also stop live records](../bugs/import-fills-disks-before-its-pause.md). Three changes were tried. [Expected failure](../../tests/services/store/test_disk_reserve.py). |
 | The leader is saturated at 200 nodes | Not examined | A [missed target](../goals.md) of speed, with [a flat profile](routine-iterations.md). 5,000,000 ids were not run again. |
 | After an upgrade or a recovery, replies to erasures wait for a scan of the ids | Limit | Only [the stored ids](damaged-id-scan.md#costs-and-limits) show a damaged spelling. Enforcement does not wait. |
 | Purges and acknowledgments fall behind erasures above the trainers' capacity | Limit | [The backlog is permanent](steady-erasures.md#on-a-cluster) at any finite capacity. The deadline still drops shards. |
