@@ -643,6 +643,7 @@ No program can decide these cases. Each entry has the argument.
 - [`erase --file` took an unusual id above the header for a title](bugs/lists-unusual-id-above-header.md)
 - [`erase --file` refuses a request with an unusual name as a total](bugs/lists-unusual-name-is-refused.md)
 - [A lost base blocks a drain without being named](bugs/lost-base-blocks-drain-unnamed.md)
+- [Pages of the manual of 0.8.0 contradict each other](bugs/manual-0.8.0-contradicts-itself.md)
 - [The manual omits that a restore can lose the counts of an erasure in flight](bugs/manual-omits-counts-lost-in-flight.md)
 - [Exports, large ingests and gRPC calls take gigabytes without a refusal](bugs/memory-has-no-bound.md)
 - [A node's copy of a model hides its loss from the bucket](bugs/model-copy-hides-loss-from-bucket.md)
