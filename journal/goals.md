@@ -14,7 +14,7 @@ The earlier goals, with those for models, operation and pipelines, are in the en
 | The large wave, with the leader's zone lost in it | 13.1 s, in no valid run | 9 s | **Not measured** at full size. 8.9 s with a fifth of the records, in no valid run ([entry](decisions/scale-check-0.9.0.md)) |
 | Production | 4.3 s | 2.5 s | **Not measured** |
 | Fleet: wave; acknowledgment p50; the leader's CPU in a wave | 2.8-3.4 s; 0.39-0.44 s; 0.97-0.98 cores | 2 s; 0.3 s; half a core | **Missed, with no gain:** 2.8-3.3 s; 0.40-0.50 s; 0.96-0.98 cores. The leader's thread is saturated, and [its profile is flat](decisions/routine-iterations.md) |
-| Medium, uniform | 1.33-1.40 s | 0.9 s | **Missed, with no gain:** 1.34-1.46 s. With 128 shards the time is that of [the jobs](decisions/job-fixed-costs.md) |
+| Medium, uniform | 1.33-1.40 s | 0.9 s | **Missed, with no gain:** 1.29-1.84 s, [beside 1.35-1.59 s for 0.8.0](decisions/cost-of-fixes-0.9.0.md). With 128 shards the time is that of [the jobs](decisions/job-fixed-costs.md) |
 | One erasure acknowledged at large, p50: quiet; in a wave | 0.6-0.75 s; 1.6-1.9 s | 0.15 s; 0.5 s | **Missed:** 0.8-1.4 s; 1.2-2.2 s. The longest steps are the slowest predictor's lease and the report ([entry](decisions/acknowledgment-queues.md)) |
 | At large under load, from the start of all nodes until half of the predictors answer | Never | 20 s | **Met** on 45 machines with a fifth of the records: 13.3, 10.7 and 10.8 s ([entry](decisions/scale-check-0.9.0.md)). 23 s if every model is lost ([bug](bugs/serving-cold-start-takes-a-minute.md)) |
 | There, 503s from the other zones' predictors while a zone leaves and returns | Up to 7.5% | None | **Met** in that run: 0 of 39,239 |
@@ -40,4 +40,4 @@ and `wave_recovery.py --profile medium --shapes new uniform`.
 
 `fleet`'s stand-ins are equally fast, and do not use the new admission of long lists, so it cannot show those two changes.
 
-[Later fixes have made purges slower](decisions/cost-of-fixes-0.9.0.md).
+Two later fixes have raised the uniform wave's purge to 22-29 s. [Their entry](decisions/cost-of-fixes-0.9.0.md) has the latest runs against 0.8.0 and the first version.

@@ -38,7 +38,7 @@ From `experiments/purge_bytes.py`, for a shard of 293,000 records: the mean mega
 | 390 | 47.1; 429 | 93.3; 452 | **59.0; 662** | 44.5; 832 |
 
 The pages in a gap are now written twice, so the gap was halved. On a standard volume, with 3,000 operations and 125 MB a second, I estimate that a copy takes 13% longer for 49 users and 54% longer for 390.
-A wave's purge was not timed again. In `experiments/overlay_power_loss.py`, 20 power losses after 144 purges lost no record, and brought none back.
+On the medium profile, [a uniform wave's purge takes 27 s instead of 18](../decisions/cost-of-fixes-0.9.0.md). In `experiments/overlay_power_loss.py`, 20 power losses after 144 purges lost no record, and brought none back.
 
 ## Tests
 

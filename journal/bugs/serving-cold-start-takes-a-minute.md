@@ -67,7 +67,7 @@ The first eight searches of each sum still ran, substitutes repeated them, and n
 
 ## Cost
 
-- Nearly every model is now written twice. By count, that is 1.5 MB/s and six files a second on each of 48 nodes, and 4 MB/s on each of six.
+- Nearly every model is now written twice. By count, that is 1.5 MB/s and six files a second on each of 48 nodes, and 4 MB/s on each of six. On the medium profile, [a uniform wave's purge takes 18 s instead of 16](../decisions/cost-of-fixes-0.9.0.md).
 - After a store's start, purges wait 1 s for each 100 shards: 41 s at 4,096.
 - A reducer that starts without a leader delays its first sum by 3 s.
 

@@ -1,46 +1,89 @@
 # What the fixes of 0.9.0 cost on the medium profile
 
-Purges are slower than in 0.8.0, and the first wave after an import may be. Neither is explained yet. At 544dffb6, before purges logged their pages and models were written after 2 s, [the purge took as long as 0.8.0's](../goals.md#the-runs-of-fleet-and-medium).
+**A wave's purge takes 1.4 (adjacent) to 1.7 (uniform) times as long as in 0.8.0.** That is the price of two fixes, and both stay. Without them, the purge's time and bytes are those of 0.8.0.
+
+| Uniform wave, medians | Purge, s | Written until then, GB | Writes, thousands |
+|---|---|---|---|
+| 0.8.0, six runs | 15.9 | 7.0 | 206 |
+| 0.9.0 without either fix, three | 16.2 | 7.0 | 205 |
+| With [models written after 2 s](../bugs/serving-cold-start-takes-a-minute.md), three | 18.2 | 7.6 | 227 |
+| Also with [the page log](../bugs/purge-overwrites-all-copies-at-once.md), as released, six | **27.3** | **11.8** | **350** |
+
+The time follows the bytes, and four nodes share one disk here. The log writes each page twice. A longer purge also spans more of the live ingest's writes.
+The log reads each segment once more, but that takes about 12 ms of CPU time for each copy of a shard, or 5 s over all stores, and keeping the segments would need memory. So nothing was changed.
+
+Recovery's median is 1.07 times 0.8.0's for both shapes, and the ranges overlap. The prediction p99 is higher: by a fifth before and in the adjacent wave, and by 50 to 60% before and in the uniform one. Without the two fixes, it is near 0.8.0's.
 
 ## Method
 
-8f2f5636 and 51bf3e9b ran `wave_recovery.py --profile medium --shapes adjacent uniform --quiet-seconds 8` alternately, three times each, on a virtual machine with 32 cores. Each used its own harness, and the load generators differ.
-A purge counts from the wave's first request. All six runs passed every check, and none is left out.
+`wave_recovery.py --profile medium --shapes adjacent uniform --quiet-seconds 8` ran alternately on otherwise idle virtual machines with 32 AMD EPYC cores, one for each series. Disk figures are from `/proc/diskstats`.
+"No log" omits `_log_pages` and has `MAX_GAP_BYTES` at 32 KiB. "Neither" also has `MODEL_DELAY_SHARE = 1`. Every run passed every check, and none is left out. Cells are in run order, and a semicolon separates adjacent from uniform.
 
-## Figures, in run order
+## Series 1: each commit with its own harness
 
-| | 0.8.0 | 51bf3e9b | Medians | Ratio | Ranges overlap |
-|---|---|---|---|---|---|
-| Recovery, adjacent, s | 1.282, 1.735, 1.438 | 1.919, 2.052, 2.81 | 1.438; 2.052 | 1.43 | **no** |
-| Recovery, uniform, s | 2.279, 1.355, 1.432 | 1.328, 1.439, 1.46 | 1.432; 1.439 | 1.00 | yes |
-| **Purge, adjacent, s** | 17.55, 19.279, 15.524 | 40.763, 22.637, 39.829 | 17.55; 39.829 | 2.27 | **no** |
-| **Purge, uniform, s** | 39.847, 15.829, 15.165 | 47.57, 26.286, 19.87 | 15.829; 26.286 | 1.66 | yes |
-| Import until trained, s | 52.7, 51.82, 46.94 | 53.64, 53.9, 48.89 | 51.82; 53.64 | 1.04 | yes |
-| Import until durable, s | 29.9, 18.14, 22.58 | 18.7, 20.34, 22.06 | 22.58; 20.34 | 0.90 | yes |
-| Single acknowledgment p50 before adjacent (18 samples), ms | 49.3, 75.1, 94.1 | 92.4, 74.5, 199.2 | 75.1; 92.4 | 1.23 | yes |
-| The same before uniform (18), ms | 45.8, 45.8, 44.9 | 82.4, 48.1, 45.4 | 45.8; 48.1 | 1.05 | yes |
-| The same during adjacent (3-6), ms | 58.2, 251.6, 139 | 456.9, 519.2, 616.8 | 139; 519.2 | 3.74 | **no** |
-| The same during uniform (3-5), ms | 412.4, 90.6, 120.6 | 92.6, 144.4, 107 | 120.6; 107 | 0.89 | yes |
-| Single purge p50 before adjacent, ms | 327, 398, 2607 | 509, 490, 1721 | 398; 509 | 1.28 | yes |
-| The same before uniform, ms | 360, 327, 310 | 436, 360, 364 | 327; 364 | 1.11 | yes |
-| Prediction p99 before adjacent, ms | 1.85, 3.59, 2.3 | 6.64, 5.84, 34.18 | 2.3; 6.64 | 2.89 | **no** |
-| The same before uniform, ms | 3.24, 2, 2.53 | 7.1, 5.08, 2.88 | 2.53; 5.08 | 2.01 | yes |
-| The same during adjacent, ms | 37.7, 82.4, 14.7 | 172, 125.3, 389.2 | 37.7; 172 | 4.56 | **no** |
-| The same during uniform, ms | 161.6, 33.1, 42.5 | 83.6, 67.4, 39.3 | 42.5; 67.4 | 1.59 | yes |
-| Lowest vote of 128, adjacent | 127, 126, 126 | 123, 125, 122 | 126; 123 | 0.98 | **no** |
-| Lowest vote of 128, uniform | 123, 126, 126 | 126, 126, 126 | 126; 126 | 1.00 | yes |
-| Whole run, s | 170.5, 143.9, 138.2 | 211.9, 166.3, 166.4 | 143.9; 166.4 | 1.16 | yes |
-| CPU time of the run, s | 1452, 1133, 1065 | 1773, 1374, 1390 | 1133; 1390 | 1.23 | yes |
-| Seconds that the CPUs waited for the host | 346.8, 100.6, 2.9 | 635.6, 62.2, 357.3 | 100.6; 357.3 | 3.55 | yes |
+| | ac538366 | No log | 8f2f5636 |
+|---|---|---|---|
+| **Recovery**, s | 1.45, 1.48, 1.90; 1.43, 1.56, 1.46 | 1.49, 1.54, 1.33; 1.32, 1.47, 1.33 | 1.33, 1.35, 1.41; 1.42, 1.46, 1.35 |
+| **Purge**, s | 23, 30, 25; 29, 22, 28 | 18, 19, 20; 20, 18, 18 | 16, 16, 16; 17, 15, 15 |
+| Prediction p99 before the wave, ms | 2.7, 2.7, 2.4; 4.4, 5.9, 4.2 | 2.6, 3.4, 2.5; 3.3, 3.8, 2.9 | 2.2, 2.2, 1.7; 2.9, 2.8, 2.4 |
+| The same in it | 32, 31, 41; 65, 34, 47 | 33, 41, 28; 53, 49, 41 | 33, 26, 25; 17, 84, 24 |
+| One erasure acknowledged before it, p50, ms | 80, 58, 195; 61, 49, 56 | 53, 154, 54; 59, 50, 54 | 50, 136, 79; 43, 47, 44 |
+| The same in it | 129, 135, 245; 98, 154, 167 | 118, 190, 95; 133, 109, 64 | 89, 114, 134; 99, 173, 96 |
+| One erasure purged before adjacent, p50, s | 7.8, 0.4, 20.7 | 0.4, 2.6, 0.4 | 0.4, 3.1, 1.2 |
+| Import until trained, s | 59, 50, 48 | 50, 46, 53 | 48, 51, 50 |
+| CPU time taken by the host, s | 2, 12, 13 | 3, 3, 2 | 1, 4, 1 |
 
-## Interpretation
+## Series 2: all with the harness of dccdbc8b
 
-- **The host was contended**, and more so in the candidate's runs (last row). 0.8.0's own uniform purge ranged from 15 to 40 s. The ratios are therefore imprecise, and probably too high.
-- The purge was slower in all six pairs of waves. The candidate's least contended run (62 s of waiting) against the 0.8.0 run before it (101 s) gives 1.17 for adjacent and 1.66 for uniform.
-- The adjacent wave, the first after the import, was worse in every candidate run in recovery, acknowledgment and prediction p99, the least contended run included. This is not explained; a regression is possible.
-- Uniform recovery and the import show no resolved change.
-- This compares whole commits. Nothing was profiled, so the page log's share is not isolated.
+| | 8f2f5636 | dccdbc8b | Neither |
+|---|---|---|---|
+| **Recovery**, s | 1.34, 1.46, 1.40; 1.42, 1.59, 1.35 | 1.30, 1.40, 1.51; 1.29, 1.84, 1.68 | 1.34, 1.43, 1.34; 1.32, 1.35, 1.27 |
+| **Purge**, s | 17, 25, 16; 20, 16, 15 | 19, 23, 22; 24, 29, 26 | 17, 18, 16; 16, 18, 16 |
+| Prediction p99 before the wave, ms | 1.8, 2.1, 1.9; 2.7, 3.2, 2.5 | 2.0, 1.9, 2.4; 3.2, 3.8, 3.5 | 2.0, 3.0, 2.0; 2.5, 3.6, 2.0 |
+| The same in it | 14, 28, 22; 26, 45, 20 | 29, 32, 31; 33, 33, 48 | 23, 28, 11; 18, 31, 20 |
+| One erasure acknowledged before it, p50, ms | 47, 88, 83; 47, 48, 47 | 46, 146, 116; 46, 58, 57 | 105, 58, 51; 43, 50, 46 |
+| The same in it | 81, 113, 139; 127, 118, 84 | 104, 130, 95; 61, 154, 183 | 93, 127, 79; 118, 69, 74 |
+| One erasure purged before adjacent, p50, s | 0.3, 4.1, 0.5 | 0.4, 2.7, 2.8 | 8.1, 0.4, 0.4 |
+| Import until trained, s | 59, 43, 50 | 52, 48, 49 | 49, 54, 54 |
+| CPU time taken by the host, s | 2, 5, 1 | 4, 10, 14 | 2, 6, 3 |
 
-## Next
+In both series, at least 126 of the 128 shards always voted. Before the uniform wave, one erasure was purged in 0.3 to 0.4 s. Before the adjacent one, the disk is often still freeing the import's files.
 
-Repeat the adjacent wave in the reverse order on a quiet host, and time the commits of the page log and of the earlier model writes against their parents.
+## Series 3: against the first version
+
+`--profile medium --shapes uniform --model logistic`, [as for 0.8.0](medium-release-0.8.0.md#against-the-first-version-with-logistic). Each commit used its own harness, and the wave is the first after the import.
+
+| | 008594a, 16 slots | 40d792ad, 24 slots |
+|---|---|---|
+| **Recovery**, s | 5.02, 5.47, 4.77 | 1.24, 1.50, 1.49 |
+| Purge, s | 33, 41, 34 | **34**, 40, **44** |
+| Lowest vote, of 128 | 106, 104, 104 | 126, 126, 126 |
+| Prediction p99 before the wave; in it, ms | 19, 51, 21; 43, 104, 100 | 2.8, 2.7, 1.4; 29, 93, **119** |
+| One erasure acknowledged before it, p50, ms | 34, 74, 32 | **69, 323, 144** |
+| The same in it | 104, 170, 84 | 72, 123, **227** |
+| One erasure purged before it, p50, s | 6.4, 6.1, 6.5 | 1.0, **21.5**, 4.3 |
+| Import until trained, s | 57, 48, 51 | 55, **54**, 49 |
+| Audit, s | 2.04, 2.07, 2.03 | 1.51, 1.55, 1.63 |
+| CPU time taken by the host, s | 3, 2, 3 | 1, 13, 17 |
+
+Bold figures are worse than their pair's. The wave takes 0.30 of the time. The purge is no longer faster than the first version's, and a single erasure just after the import is still acknowledged later, as in 0.8.0.
+
+## An earlier series, on a contended host
+
+The same command as in series 1. The CPUs waited 347, 101 and 3 s for the host in the runs of 8f2f5636, and 636, 62 and 357 s in those of 51bf3e9b.
+
+| | 8f2f5636 | 51bf3e9b |
+|---|---|---|
+| Recovery, s | 1.28, 1.74, 1.44; 2.28, 1.36, 1.43 | 1.92, 2.05, 2.81; 1.33, 1.44, 1.46 |
+| Purge, s | 18, 19, 16; 40, 16, 15 | 41, 23, 40; 48, 26, 20 |
+| Prediction p99 in the wave, ms | 38, 82, 15; 162, 33, 43 | 172, 125, 389; 84, 67, 39 |
+| One erasure acknowledged in it, p50, ms | 58, 252, 139; 412, 91, 121 | 457, 519, 617; 93, 144, 107 |
+| Lowest vote, of 128 | 127, 126, 126; 123, 126, 126 | 123, 125, 122; 126, 126, 126 |
+
+Its ratio of 1.43 for the adjacent wave's recovery did not repeat in the six later pairs.
+
+## What is not known
+
+- The host took more CPU time from the runs with the log than from the others, and their three slowest waves each lost 2 to 5 s of CPU time to it. Whether the log's writes cause that was not examined.
+- No purge with the log was timed on separate machines.
+- `expunge plan` still counts 14 kB for each copy of an erased record. That gives the 7.0 GB of 0.8.0 here, so it underestimates a wave's writes.
