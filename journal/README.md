@@ -263,6 +263,7 @@ before the split into subpackages.
 
 - [A backup from before a retrain identifies the erased user](bugs/backup-identifies-untrained-erasure.md)
 - [A dead letter keeps its user's data after the erasure](bugs/dead-letters-keep-erased-data.md)
+- [`ensemble delete` deletes the only copy of records that the promoted ensemble has lost](bugs/ensemble-delete-ignores-promoted-loss.md)
 - [Erased users outlast `--keep-days` while backups fail](bugs/failing-backups-keep-erased-users.md)
 - [Repeated failovers during a wave keep a build from starting](bugs/failovers-in-a-wave-starve-a-build.md)
 - [A frozen reader of a very large export gives other exports 429](bugs/frozen-export-reader-blocks-exports.md)
@@ -383,6 +384,7 @@ No program can decide these cases. Each entry has the argument.
 - [`drain` deletes unread records](bugs/drain-deletes-unread-records.md)
 - [`drain` moves the seat and then fails at a gateway of 0.8.0](bugs/drain-fails-against-previous-release.md)
 - [`drain` declares a node's previous volume destroyed](bugs/drain-forgets-previous-volume.md)
+- [A drain that never ends hides `objects_lost`, and the health advises deleting the only copy](bugs/drain-hides-lost-objects.md)
 - [`drain` exits 0 while no remaining node has the pretrained base](bugs/drain-leaves-no-copy-of-base.md)
 - [Empty disks forget that the previous archive awaits its pointer](bugs/empty-disks-forget-awaited-pointer.md)
 - [An empty volume starts beside its running original](bugs/empty-volume-skips-clone-check.md)

@@ -236,7 +236,7 @@ class AdministrationClient:
         await self._gateways.call_long_running(request)
 
     async def delete_ensemble(self, name: str) -> None:
-        """Delete an unpromoted ensemble. The others keep all records."""
+        """Delete an unpromoted ensemble. It may have the only copy of records that the promoted one has lost."""
         await self._gateways.call_long_running(HttpRequest("DELETE", await self._add_revision(get_ensemble_path(name))))
 
     async def confirm_retention(self, max_age_days: int) -> RetentionStatus:

@@ -184,7 +184,9 @@ def unpin_ensemble(name: str, /, *, connection: ConnectionOptions = DEFAULT_CONN
 
 @run_ensemble.command(name="delete")
 def delete_ensemble(name: str, /, *, connection: ConnectionOptions = DEFAULT_CONNECTION, json: bool = False) -> None:
-    """Delete an unpromoted ensemble. The others keep all records, so it can be built again.
+    """Delete an unpromoted ensemble. It can be built again from the promoted one.
+
+    If the promoted one has lost records, this can delete their only copy. Check `expunge status` first.
 
     Parameters
     ----------

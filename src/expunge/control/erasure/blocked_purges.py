@@ -18,8 +18,6 @@ from expunge.protocol import PollSweep
 # Within this time after a job's failure, the stores report an outage of the bucket or of a peer.
 MIN_FAILED_REWRITE_SECONDS = 60
 MIN_FAILED_REWRITE_COUNT = 3
-# A drain counts as an outage for this long. It may never end, or need the space that the rebuild frees.
-MAX_DRAIN_WAIT_SECONDS = 300
 
 
 @dataclass(slots=True)
@@ -60,8 +58,6 @@ class BlockedPurgeDetector:
         self._shards = shards
         # The failures of each unpromoted shard's rewrites since its last success, and since the last sign of an outage.
         self._failures: dict[Shard, _Failures] = {}
-        # By the disk id of each draining store, when this leader first saw it drain.
-        self._drain_start_times: dict[str, float] = {}
 
     def record_failure(self, shard: Shard, is_rewrite: bool, is_transient: bool, now: float) -> None:
         """A train or rewrite job has failed."""
@@ -77,15 +73,13 @@ class BlockedPurgeDetector:
 
     def find_ensemble_ids(self, membership: Membership, now: float) -> set[int]:
         """Call this several times a second, so that it sees every outage."""
-        self._drain_start_times = {key: self._drain_start_times.get(key, now) for key in membership.draining_stores}
         if not self._failures:
             return set()
         reports = [member.report for member in membership.list_running_members(now) if member.report]
         lost_groups = _find_lost_groups(reports)
         if (
             len(reports) < len(membership.members)
-            # A member reads only from members, so a draining store may have the objects.
-            or any(now < start_time + MAX_DRAIN_WAIT_SECONDS for start_time in self._drain_start_times.values())
+            or membership.has_recent_drain(now)
             or any(report.bucket_error or report.unreachable_nodes for report in reports)
             or has_promoted_loss(membership, self._shards)
         ):

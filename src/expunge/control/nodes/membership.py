@@ -43,6 +43,8 @@ from expunge.protocol import PlacedNode, PollSweep
 
 # The operator has declared a draining store's disk destroyed, so purges wait for it only while it polls.
 DRAINING_TIMEOUT_SECONDS = 5
+# A drain may never end, or need the space that a rebuild frees. After this time, a reported loss counts despite it.
+MAX_DRAIN_WAIT_SECONDS = 300
 # A gateway calls every second, but a large request can block its event loop.
 GATEWAY_TIMEOUT_SECONDS = 10
 # The id of the disk that a node had before the whole cluster started on empty ones.
@@ -84,6 +86,8 @@ class Member:
     duplicate_contact_time: float = -math.inf
     # The gateway's last call, or else the store's first poll of this term or since a restart.
     gateway_contact_time: float = -math.inf
+    # When this leader first saw the store drain.
+    drain_start_time: float = -math.inf
 
     def is_gateway_down(self, now: float) -> bool:
         has_gateway = self.report is not None and self.report.has_gateway
@@ -168,7 +172,8 @@ class Membership:
         self._removed_names = set(load_values(stored, _REMOVED_NAME_PREFIX, str))
         self.members = {record.node.name: Member(record) for record in load_members(stored)}
         self.draining_stores = {
-            record.disk_id: Member(record) for record in load_values(stored, _DRAINING_PREFIX, MemberRecord)
+            record.disk_id: Member(record, drain_start_time=now)
+            for record in load_values(stored, _DRAINING_PREFIX, MemberRecord)
         }
         self.previous_directories = load_previous_directories(stored)
         if not self.members:
@@ -223,6 +228,10 @@ class Membership:
     def list_running_members(self, now: float) -> list[Member]:
         """Return the members that poll, and have swept their disks since they started."""
         return [member for member in self.members.values() if self._is_running(member, now)]
+
+    def has_recent_drain(self, now: float) -> bool:
+        """A member reads only from members, so a draining store may yet hand over an object that they report lost."""
+        return any(now < member.drain_start_time + MAX_DRAIN_WAIT_SECONDS for member in self.draining_stores.values())
 
     def get_silent_seconds(self, member: Member, now: float) -> float:
         """Return how long this leader has had no poll from `member`."""
@@ -280,7 +289,7 @@ class Membership:
             if not request.may_hold_objects:
                 self._finish_draining(request.disk_id)
                 raise ForbiddenError(f"the disk of {record.node.name} was declared destroyed; empty its node directory")
-            member = member or self._start_draining(Member(record))
+            member = member or self._start_draining(Member(record), now)
         else:
             if member is not None and (member.record.node != record.node or self._is_superseded(record, member)):
                 self._check_takeover(member, record, request, now)
@@ -332,7 +341,7 @@ class Membership:
             self._removed_disk_ids.add(disk_id)
             self._write_batch.save(_REMOVED_DISK_PREFIX + disk_id, disk_id)
             if not self.has_timed_out(member, now) and (member.report is None or member.report.may_hold_objects):
-                self._start_draining(member)
+                self._start_draining(member, now)
         self._lists = None
         self._write_batch.save(_MEMBER_PREFIX + name, None)
         self._update_placement()
@@ -418,7 +427,8 @@ class Membership:
             if (digest := compute_nodes_digest(nodes)) != self._nodes_digest:
                 self._placed_nodes, self._nodes_digest = nodes, digest
 
-    def _start_draining(self, member: Member) -> Member:
+    def _start_draining(self, member: Member, now: float) -> Member:
+        member.drain_start_time = now
         self.draining_stores[member.record.disk_id] = member
         self._write_batch.save(_DRAINING_PREFIX + member.record.disk_id, member.record)
         return member

@@ -4,6 +4,7 @@ from collections.abc import Iterator
 
 from expunge.api import EnsembleStatus, Problem
 from expunge.catalog import EnsembleDefinition, is_plug_in
+from expunge.control.erasure.blocked_purges import has_promoted_loss
 from expunge.control.machine import ControlMachine
 from expunge.control.status.build_progress import estimate_build_progress
 from expunge.control.status.health import create_problem, format_index_ranges
@@ -55,7 +56,7 @@ def _find_model_error(machine: ControlMachine, ensemble: EnsembleDefinition) -> 
     return f"Predictors on {', '.join(sorted(errors))} cannot load ensemble {ensemble.name}: {errors[min(errors)]}"
 
 
-def _describe_missing_base(machine: ControlMachine, ensemble: EnsembleDefinition) -> str | None:
+def _describe_missing_base(machine: ControlMachine, ensemble: EnsembleDefinition, has_loss: bool) -> str | None:
     if not (digest := ensemble.specification.model.base_digest):
         return None
     names = sorted(
@@ -67,9 +68,10 @@ def _describe_missing_base(machine: ControlMachine, ensemble: EnsembleDefinition
     )
     if not names:
         return None
+    other_remedies = "or restore a backup" if has_loss else "restore a backup, or delete that ensemble"
     return (
         f"The base of ensemble {ensemble.name} is missing on {', '.join(names)}. If all nodes have lost it, repeat"
-        " the `expunge ensemble create` that named it, restore a backup, or delete that ensemble."
+        f" the `expunge ensemble create` that named it, {other_remedies}."
     )
 
 
@@ -83,6 +85,7 @@ def create_refusal_problem(machine: ControlMachine, message: str) -> Problem:
 
 def list_ensemble_problems(machine: ControlMachine) -> Iterator[Problem]:
     """Yield the models that cannot be loaded, and the problems of the unpromoted ensembles."""
+    has_loss = has_promoted_loss(machine.membership, machine.shards)
     for ensemble in machine.shards.catalog.ensembles:
         shards = machine.shards.by_ensemble[ensemble.id]
         if error := _find_model_error(machine, ensemble):
@@ -93,7 +96,7 @@ def list_ensemble_problems(machine: ControlMachine) -> Iterator[Problem]:
         if ensemble.check_error:
             note = " The checks are being repeated." if ensemble.are_checks_repeated else ""
             yield create_problem("model_nonconforming", f"In ensemble {ensemble.name}, {ensemble.check_error}.{note}")
-        if message := _describe_missing_base(machine, ensemble):
+        if message := _describe_missing_base(machine, ensemble, has_loss):
             yield create_problem("copies_missing", message)
         if shards[0].is_promoted:
             continue
@@ -101,8 +104,10 @@ def list_ensemble_problems(machine: ControlMachine) -> Iterator[Problem]:
             ranges = format_index_ranges(indexes)
             yield create_problem("audit_failed", f"The last audit failed for shard(s) {ranges} of {ensemble.name}.")
         if indexes := [index for index, shard in enumerate(shards) if shard.error is not None]:
-            yield create_problem(
-                "ensemble_failing",
-                f"Repair or delete ensemble {ensemble.name}. The last job failed for"
-                f" shard(s) {format_index_ranges(indexes)}: {shards[indexes[0]].error}",
+            advice = (
+                f"Keep ensemble {ensemble.name}: it may have the only copy of records that the promoted one cannot read"
+                if has_loss
+                else f"Repair or delete ensemble {ensemble.name}"
             )
+            ranges, error = format_index_ranges(indexes), shards[indexes[0]].error
+            yield create_problem("ensemble_failing", f"{advice}. The last job failed for shard(s) {ranges}: {error}")

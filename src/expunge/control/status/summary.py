@@ -228,9 +228,10 @@ def _list_leader_problems(machine: ControlMachine) -> Iterator[Problem]:
         yield create_problem("disk_slow", f"The disk is far slower on {', '.join(names)} than on the other nodes.")
     reported_keys = {key for report in reports for key in report.lost_keys}
     lost_keys = sorted(key for key in reported_keys if not get_object_kind(key).is_training_output)
-    # A member reads only from members, so a draining store may have the copies. They count as missing meanwhile.
-    if lost_keys and not machine.membership.draining_stores:
-        yield create_problem("objects_lost", f"{len(lost_keys)} object(s) have no valid copy, such as {lost_keys[0]}.")
+    if lost_keys and not machine.membership.has_recent_drain(machine.now):
+        message = f"{len(lost_keys)} object(s) have no valid copy, such as {lost_keys[0]}."
+        note = " A draining node may still have one, so keep its disk." if machine.membership.draining_stores else ""
+        yield create_problem("objects_lost", message + note)
     if errors := [f"On {report.node.name}, {report.model_error}." for report in reports if report.model_error]:
         yield create_problem("model_nonconforming", errors[0])
     if errors := [f"{report.node.name}: {report.bucket_error}" for report in reports if report.bucket_error]:
