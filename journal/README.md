@@ -275,6 +275,7 @@ before the split into subpackages.
 - [Behind nginx, a long request whose second gateway freezes too waits for an hour](bugs/nginx-second-freeze-holds-request.md)
 - [A plug-in's undeclared file changes, and one version gives two scores](bugs/plug-in-undeclared-file-changes-scores.md)
 - [A restore revives erased users while `archive_pointer_missing` lasts](bugs/restore-misses-archive-without-pointer.md)
+- [A restore brings back discarded records that an earlier one could not delete](bugs/restore-revives-discarded-records.md)
 - [A restore that barely passes its space check can run out of space](bugs/restore-space-check-has-no-margin.md)
 - [A service hangs if a new thread dies for lack of memory](bugs/service-hangs-at-thread-start.md)
 - [Predictions stop if grantors restart while no leader can commit](bugs/serving-restarted-grantors.md)
@@ -773,6 +774,7 @@ No program can decide these cases. Each entry has the argument.
 - [A restore that merges a late disk promotes a deleted ensemble](bugs/restore-late-disk-reverts-promotion.md)
 - [Without an archive, the merge of a late disk promotes a deleted ensemble](bugs/restore-late-disk-without-archive.md)
 - [The archive of a later history excused a lost ledger](bugs/restore-later-archive-excuses-ledger.md)
+- [After a restore's failed deletion, an erasure is `purged` while a disk holds its text](bugs/restore-leaves-purged-beside-undeletable-object.md)
 - [An erasure loses `requested_at` with the metadata store](bugs/restore-loses-requested-at.md)
 - [A restore could still merge the records of a lost ledger without the flag](bugs/restore-lost-ledger-check-is-partial.md)
 - [A restore does not notice that one member has lost only its ledger](bugs/restore-lost-ledger-directory.md)

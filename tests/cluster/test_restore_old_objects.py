@@ -7,11 +7,23 @@ import pytest
 
 from expunge.cluster.temporary import EXPUNGE_COMMAND
 from tests.cluster.test_restore_after_losses import restore_from_disks
-from tests.support.disks import find_canary, read_files
+from tests.support.disks import create_canary, find_canary, read_files
 from tests.support.garage import format_s3_config
 from tests.support.restores import RECORDS, check_cluster, run_restore, start_with_backup
 from tests.support.system import compute_expected_digests, create_config, get_settled_digests, get_shard_index
 from tests.support.waiting import WAIT_SECONDS, wait_until
+
+
+def run_restore_process(cluster, *flags):
+    command = [*EXPUNGE_COMMAND, "restore", "--data-directory", cluster.data_directory, *flags]
+    return subprocess.run(command, capture_output=True, text=True, check=False)
+
+
+def refuse_deletions(mock_s3, keys):
+    """Return the errors of the bucket. Clearing them makes `keys` deletable."""
+    errors = {("DELETE", key): (403, "AccessDenied") for key in keys}
+    mock_s3.intercept_request = lambda request: errors.get((request.command, request.key))
+    return errors
 
 
 def purge_user_and_return_files(cluster, patterns):
@@ -66,11 +78,9 @@ def test_restore_commits_and_names_an_old_object_that_cannot_be_deleted(start_cl
     if not has_metadata:
         shutil.rmtree(cluster.data_directory / "metadata")
     key = min(key for key in mock_s3.objects if key.endswith("-model"))
-    errors = {("DELETE", key): (403, "AccessDenied")}
-    mock_s3.intercept_request = lambda request: errors.get((request.command, request.key))
+    errors = refuse_deletions(mock_s3, [key])
 
-    command = [*EXPUNGE_COMMAND, "restore", "--data-directory", cluster.data_directory, "--from-disks"]
-    result = subprocess.run(command, capture_output=True, text=True, check=False)
+    result = run_restore_process(cluster, "--from-disks")
     assert f"Restored {len(RECORDS):,} records" in result.stdout
     assert result.returncode == 1 and "the restore is committed" in result.stderr and key in result.stderr
     cluster.start()
@@ -79,3 +89,45 @@ def test_restore_commits_and_names_an_old_object_that_cannot_be_deleted(start_cl
     assert key in mock_s3.objects
     errors.clear()
     wait_until(lambda: key not in mock_s3.objects)
+
+
+def test_erasure_is_not_purged_while_a_discarded_object_cannot_be_deleted(start_cluster, mock_s3, tmp_path):
+    cluster = start_with_backup(start_cluster, tmp_path / "backup", format_s3_config(mock_s3.config), node_count=1)
+    cluster.stop()
+    segments = {key: value for key, value in mock_s3.objects.items() if "-segment" in key}
+    cluster.start()
+    with cluster.create_client() as client:
+        erasure = client.erase(["u0"], wait="purged")
+    cluster.stop()
+    purged_keys = segments.keys() - mock_s3.objects.keys()
+    mock_s3.objects.update({key: segments[key] for key in purged_keys})
+    errors = refuse_deletions(mock_s3, purged_keys)
+
+    result = run_restore_process(cluster, "--backup", tmp_path / "backup", "--discard-newer-records")
+    assert result.returncode == 1 and "the restore is committed" in result.stderr
+    cluster.start()
+    with cluster.create_client() as client:
+        client.wait_until_settled(WAIT_SECONDS)
+        assert client.get_erasure(erasure.id).state == "retrained"
+        assert client.get_status().unpurged_erasures == 1
+        errors.clear()
+        wait_until(lambda: client.get_erasure(erasure.id).state == "purged")
+        assert purged_keys.isdisjoint(mock_s3.objects)
+        assert client.get_erasure(erasure.id).retrained_at == erasure.retrained_at
+        check_cluster(client, RECORDS, ["u0"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/restore-revives-discarded-records.md")
+def test_discarded_records_of_an_undeletable_object_stay_discarded(start_cluster, mock_s3, tmp_path):
+    cluster = start_with_backup(start_cluster, tmp_path / "backup", format_s3_config(mock_s3.config), node_count=1)
+    with cluster.create_client() as client:
+        client.ingest([create_canary("discarded")])
+        client.wait_until_settled(WAIT_SECONDS)
+    cluster.stop()
+    errors = refuse_deletions(mock_s3, [key for key in mock_s3.objects if "-segment" in key])
+    result = run_restore_process(cluster, "--backup", tmp_path / "backup", "--discard-newer-records")
+    if result.returncode != 1 or f"Restored {len(RECORDS):,} records" not in result.stdout:
+        pytest.fail(f"the first restore must commit and fail its deletion: {result=}")
+    errors.clear()
+
+    assert restore_from_disks(cluster)["record_count"] == len(RECORDS)

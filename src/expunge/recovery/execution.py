@@ -92,11 +92,27 @@ class PlanExecutor:
             await objects.delete_objects(keys)
         except UnavailableError as error:
             deletion_error = error
+            await self._reopen_purged_erasures(evidence, plan)
         print_report(evidence, plan)
         if plan.record.state == "new":
             changes = Changes({RECOVERY_KEY: msgpack.encode(replace(plan.record, state="printed"))}, {})
             await self.log.commit(changes)
         return deletion_error
+
+    async def _reopen_purged_erasures(self, evidence: Evidence, plan: RecoveryPlan) -> None:
+        """P8: an unchecked object that remains may hold the data of any erasure, so a sweep must confirm each purge.
+
+        Call this after the commit of `plan`.
+        """
+        if not (purged_ids := {details.status.id for details in plan.erasures.list_finished()}):
+            return
+        inventory = dataclasses.replace(evidence.inventory, erasure_ids=purged_ids | evidence.inventory.erasure_ids)
+        evidence = dataclasses.replace(evidence, inventory=inventory)
+        plan = plan_recovery(evidence)
+        state = create_recovery_commit(evidence, plan).state
+        # The commit comes first, because a leader purges only the erasures of its control state.
+        await self.log.commit(Changes({key: value for key, value in state.items() if key not in self.log.state}, {}))
+        await self.ledger.put_erasures([plan.erasures.erasures[erasure_id] for erasure_id in sorted(purged_ids)])
 
 
 def _select_unchecked_keys(listed_keys: Set[str], inventory: Inventory, plan: RecoveryPlan) -> set[str]:

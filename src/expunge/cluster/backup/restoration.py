@@ -248,8 +248,9 @@ class Restoration:
         if self._deletion_error:
             raise UnavailableError(
                 "the restore is committed, and the cluster can start. But old objects remain, which may hold the data"
-                " of purged erasures. Make them deletable, and the running cluster deletes them. Purges wait until"
-                f" then. The deletion failed with: {self._deletion_error}"
+                " of purged erasures. Make them deletable, and the running cluster deletes them. Until then no erasure"
+                " is `purged`, and another restore brings back their discarded records unless it has"
+                f" --discard-newer-records. The deletion failed with: {self._deletion_error}"
             )
 
     async def _replace_cluster(self, ledger: Ledger, evidence: Evidence) -> Evidence:
