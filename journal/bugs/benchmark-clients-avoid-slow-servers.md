@@ -43,4 +43,5 @@ A run can fail for its client's sake again: through a driver that is slow at its
 
 In `tests/benchmarks/`, each of these fails without the fix: `test_predictor_that_loses_to_hedges_keeps_its_share_of_requests`, `test_retry_goes_to_the_next_predictor_in_rotation`, `test_slow_tls_handshakes_fail_the_latency_check` and
 `test_request_waits_for_a_stalled_gateway`. They replace three tests of the removed behavior. `test_hedge_avoids_a_second_unresponsive_predictor` now has a connection for each request, since a hedge no longer waits for one.
+It sends 128 requests at 0.7.0's rate, where that release sent about 500. The independent review asked for the old workload, but with its 32 connections [a stall of the test's own process fails it](tests-three-races-under-starvation.md). The shorter run is looser.
 The other three rows of the table have no test, and rest on the diff against 0.7.0. Their author has checked these changes, and nobody else yet.

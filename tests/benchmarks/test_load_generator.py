@@ -117,9 +117,9 @@ async def test_hedge_avoids_a_second_unresponsive_predictor(stall_seconds: float
     with socket.create_server(("127.0.0.1", 0)) as first, socket.create_server(("127.0.0.1", 0)) as second:
         async with serve_handler(answer_after_stall) as healthy_url:
             urls = [healthy_url, *(f"http://127.0.0.1:{server.getsockname()[1]}" for server in (first, second))]
-            options = {"is_sequential": True, "hedge_seconds": 0.05, "timeout_seconds": 5, "connection_count": 96}
-            records = await run_load(urls, create_predict_bodies(MESSAGES[:32]), rate=100, max_seconds=60, **options)
-    assert records["status"].tolist() == [200] * 32
+            options = {"is_sequential": True, "hedge_seconds": 0.05, "timeout_seconds": 5, "connection_count": 3 * 128}
+            records = await run_load(urls, create_predict_bodies(MESSAGES[:128]), rate=500, max_seconds=60, **options)
+    assert records["status"].tolist() == [200] * 128
 
 
 async def test_predictor_that_loses_to_hedges_keeps_its_share_of_requests() -> None:
