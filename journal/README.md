@@ -699,6 +699,7 @@ No program can decide these cases. Each entry has the argument.
 - [Killed nodes accept an earlier copy of their bucket](bugs/outdated-bucket-copy-is-accepted.md)
 - [Overlapping drains exit 0 with two nodes, and leave a drained member](bugs/overlapping-drains-leave-two-copies.md)
 - [`expunge plan` overestimated the recovery of a fast model](bugs/plan-cancelled-jobs-delay-a-pipeline.md)
+- [`plan` underestimates a wave's writes](bugs/plan-omits-page-log.md)
 - [A plug-in with its own option `base` never gets a leader](bugs/plug-in-with-base-option-never-leads.md)
 - [An unpin during the conformance checks leaves the trainers without a pin](bugs/plug-ins-unpin-during-checks.md)
 - [`POST /v1/predict?ensemble=next` scored with the promoted ensemble](bugs/predict-ignores-ensemble-query.md)

@@ -86,4 +86,3 @@ Its ratio of 1.43 for the adjacent wave's recovery did not repeat in the six lat
 
 - The host took more CPU time from the runs with the log than from the others, and their three slowest waves each lost 2 to 5 s of CPU time to it. Whether the log's writes cause that was not examined.
 - No purge with the log was timed on separate machines.
-- `expunge plan` still counts 14 kB for each copy of an erased record. That gives the 7.0 GB of 0.8.0 here, so it underestimates a wave's writes.

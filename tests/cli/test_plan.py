@@ -120,10 +120,10 @@ def test_disk_estimate_matches_the_checkpoints_and_weights_that_a_job_writes(mod
 
 
 # 16 shards of 10 slices. In all, the segments take 150 MB, the checkpoints 160 MB and the models 16 MB.
-# The purge of 333 records writes 4.67 MB.
+# The purge of 333 records writes 7.47 MB, with its page log.
 @pytest.mark.parametrize(
     ("training_seconds", "expected_written_bytes", "expected_sent_bytes", "expected_buffer_bytes"),
-    [(8, 3 * (4.67e6 + 16e6) + 160e6, 2 * 16e6, 1.5 * 160e6), (3200, 3 * (4.67e6 + 16e6 + 160e6), 2 * 176e6, 0)],
+    [(8, 3 * (7.47e6 + 16e6) + 160e6, 2 * 16e6, 1.5 * 160e6), (3200, 3 * (7.47e6 + 16e6 + 160e6), 2 * 176e6, 0)],
 )
 def test_fast_checkpoints_need_memory_and_slow_ones_need_bandwidth(
     capsys, training_seconds, expected_written_bytes, expected_sent_bytes, expected_buffer_bytes
@@ -133,7 +133,7 @@ def test_fast_checkpoints_need_memory_and_slow_ones_need_bandwidth(
     resources = run_plan(capsys, f"{options} --training-hours {training_seconds / 3600}")["resources"]
     retrain_seconds = training_seconds / 2
     expected = {
-        "disk_bytes": expected_written_bytes + 3 * (150e6 - 4.67e6),
+        "disk_bytes": expected_written_bytes + 3 * (150e6 - 7.47e6),
         "wave_written_bytes": expected_written_bytes,
         "disk_bytes_per_second": expected_written_bytes / max(900, retrain_seconds),
         "link_bytes_per_second": expected_sent_bytes / retrain_seconds,

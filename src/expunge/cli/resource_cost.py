@@ -19,6 +19,8 @@ TRAINER_PROCESS_BYTES = 800 * 1024**2
 # What a purge writes to each copy for an erased record: its page, the gaps between pages, and the file system's journal
 # (journal/decisions/purge-in-place.md).
 PURGED_RECORD_BYTES = 14_000
+# The page log writes each page again (journal/bugs/plan-omits-page-log.md).
+PAGE_LOG_FACTOR = 1.6
 
 
 def plan_resources(workload: Workload, layout: Layout, record_bytes: int, model_bytes: ModelBytes) -> ResourcePlan:
@@ -32,7 +34,7 @@ def plan_resources(workload: Workload, layout: Layout, record_bytes: int, model_
     replicated_bytes = weight_bytes + (checkpoint_bytes if is_slow else 0)
     buffered_bytes = 0 if is_slow else checkpoint_bytes
     erased_count = workload.record_count * min(1, workload.wave_size / workload.user_count)
-    purged_bytes = min(segment_bytes, PURGED_RECORD_BYTES * erased_count)
+    purged_bytes = PAGE_LOG_FACTOR * min(segment_bytes, PURGED_RECORD_BYTES * erased_count)
     written_bytes = REPLICA_COUNT * (purged_bytes + replicated_bytes) + buffered_bytes
     retrain_seconds = workload.training_seconds / min(layout.slot_count, shard_count)
     ingest_interval_seconds = min(get_ingest_interval_seconds(shard_count), SUMMED_INGEST_INTERVAL_SECONDS)
