@@ -18,7 +18,7 @@ The health omitted `objects_lost` while any store drained. Only the rebuild had 
 ## Fix
 
 The health and the rebuild share one bound of 300 s, `Membership.has_recent_drain`. While a store reports a loss in the promoted ensemble, `ensemble_failing` says to keep the unpromoted one,
-even within those 300 s, and the message about a missing base omits the deletion. [The command still deletes it](ensemble-delete-ignores-promoted-loss.md).
+even within those 300 s, and the message about a missing base omits the deletion. [The command needed its own fix](ensemble-delete-ignores-promoted-loss.md).
 
 ## Cost
 

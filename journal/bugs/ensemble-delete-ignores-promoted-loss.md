@@ -1,6 +1,6 @@
 # `ensemble delete` deletes the only copy of records that the promoted ensemble has lost
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -15,13 +15,18 @@ Of 60 sampled users, all had a copy before it, and 2 had none afterwards. The co
 
 Only [the automatic rebuild](rebuild-deletes-only-copy.md) considers a reported loss in the promoted ensemble.
 
-## Why it is open
+## Fix
 
-A refusal was considered, and not written. If both ensembles have lost a segment, the unpromoted one blocks purges, and the leader does not rebuild it. Without a backup, its deletion is the only way to let
-those purges finish. Promoting it would only exchange the roles, so a refusal would keep erased users' records for ever. A fix needs a flag with which the operator accepts the loss, or a copy of the surviving records into the promoted ensemble.
+The leader refuses the deletion while a store reports a loss in the promoted ensemble, unless the operator declares `--accept-loss`.
+A refusal without that flag was rejected. If both ensembles have lost a segment and there is no backup, only the deletion lets purges finish.
 
-The health no longer advises the deletion, and the command's help and the runbook state the risk.
+A loss that no read or scrub has found yet is not reported, and so refuses nothing.
+
+## Cost
+
+One appended field. A gateway of 0.8.0 refuses the parameter, and a leader of 0.8.0 deletes without it.
 
 ## Tests
 
-- `tests/control/status/test_promoted_loss.py::test_deletion_keeps_the_only_copy_of_lost_records`, an expected failure
+- `tests/control/status/test_promoted_loss.py::test_deletion_keeps_the_only_copy_of_lost_records`
+- `tests/control/status/test_promoted_loss.py::test_deletion_succeeds_with_an_accepted_loss_or_only_its_own`

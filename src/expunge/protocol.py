@@ -725,6 +725,8 @@ class DeleteEnsemble(Request[Catalog], frozen=True):
 
     ensemble_id: int
     revision: int | None = None
+    # Delete it even if the promoted ensemble has lost records. A leader before 0.9.0 always does.
+    accepts_loss: bool = False
 
 
 class PinModel(Request[EnsembleDefinition], frozen=True):

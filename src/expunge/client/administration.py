@@ -235,9 +235,10 @@ class AdministrationClient:
         request = HttpRequest("DELETE", await self._add_revision(f"{get_ensemble_path(name)}/pins"))
         await self._gateways.call_long_running(request)
 
-    async def delete_ensemble(self, name: str) -> None:
-        """Delete an unpromoted ensemble. It may have the only copy of records that the promoted one has lost."""
-        await self._gateways.call_long_running(HttpRequest("DELETE", await self._add_revision(get_ensemble_path(name))))
+    async def delete_ensemble(self, name: str, *, accept_loss: bool = False) -> None:
+        """Delete an unpromoted ensemble. While the promoted one has lost records, this needs `accept_loss`."""
+        path = await self._add_revision(get_ensemble_path(name)) + ("&accept_loss=true" if accept_loss else "")
+        await self._gateways.call_long_running(HttpRequest("DELETE", path))
 
     async def confirm_retention(self, max_age_days: int) -> RetentionStatus:
         """Let the configured `max_age_days` take effect, permanently. Any other value raises ConflictError."""

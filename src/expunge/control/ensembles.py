@@ -158,13 +158,18 @@ class EnsembleManager:
         self._end_pending_promotions()
         self._change_catalog(replace(catalog, promoted_id=ensemble.id))
 
-    def delete_ensemble(self, request: DeleteEnsemble, unix_time: float) -> None:
+    def delete_ensemble(self, request: DeleteEnsemble, unix_time: float, has_promoted_loss: bool) -> None:
         catalog = self._shards.catalog
         if (ensemble := catalog.find_ensemble(request.ensemble_id)) is None:
             return
         self.history.check_revision(request.revision, ensemble.name)
         if ensemble.id == catalog.promoted_id:
             raise ConflictError(f"ensemble {ensemble.name} is promoted: promote another one first")
+        if has_promoted_loss and not request.accepts_loss:
+            raise ConflictError(
+                f"ensemble {ensemble.name} may have the only copy of records that the promoted ensemble cannot read."
+                " Restore a backup first, or delete it with --accept-loss (accept_loss=true)"
+            )
         if self._is_copy_source(ensemble.id):
             raise EnsembleBusyError(f"the records of ensemble {ensemble.name} are still being copied to another one")
         shards, max_sequence = self._shards.by_ensemble[ensemble.id], self._shards.compute_uncounted_sequence()

@@ -365,7 +365,7 @@ class ControlMachine:
             case protocol.PromoteEnsemble():
                 self.ensembles.promote_ensemble(request)
             case protocol.DeleteEnsemble():
-                self.ensembles.delete_ensemble(request, self.unix_time)
+                self.ensembles.delete_ensemble(request, self.unix_time, has_promoted_loss(self.membership, self.shards))
             case protocol.UnpinEnsemble():
                 self.ensembles.unpin_ensemble(request)
             case protocol.SetThresholds():

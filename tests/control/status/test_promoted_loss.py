@@ -1,7 +1,5 @@
 """An unpromoted ensemble may have the only copy of the records that the promoted one has lost."""
 
-import contextlib
-
 import pytest
 from msgspec.structs import replace
 
@@ -55,10 +53,17 @@ def test_health_advises_a_deletion_only_without_a_promoted_loss(lost_key, advise
     assert ("delete" in get_messages(create_damaged_driver(lost_key))["ensemble_failing"]) == advises_deletion
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/ensemble-delete-ignores-promoted-loss.md")
 def test_deletion_keeps_the_only_copy_of_lost_records():
     driver = create_driver()
     report_loss(driver, PROMOTED_KEY)
-    with contextlib.suppress(ConflictError):
+    with pytest.raises(ConflictError, match="--accept-loss"):
         driver.run_iteration(DeleteEnsemble(1))
     assert len(driver.machine.shards.catalog.ensembles) == 2
+
+
+@pytest.mark.parametrize(("lost_key", "accepts_loss"), [(PROMOTED_KEY, True), (UNPROMOTED_KEY, False)])
+def test_deletion_succeeds_with_an_accepted_loss_or_only_its_own(lost_key, accepts_loss):
+    driver = create_driver()
+    report_loss(driver, lost_key)
+    driver.run_iteration(DeleteEnsemble(1, accepts_loss=accepts_loss))
+    assert len(driver.machine.shards.catalog.ensembles) == 1

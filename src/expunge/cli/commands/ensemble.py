@@ -183,18 +183,20 @@ def unpin_ensemble(name: str, /, *, connection: ConnectionOptions = DEFAULT_CONN
 
 
 @run_ensemble.command(name="delete")
-def delete_ensemble(name: str, /, *, connection: ConnectionOptions = DEFAULT_CONNECTION, json: bool = False) -> None:
+def delete_ensemble(
+    name: str, /, *, accept_loss: bool = False, connection: ConnectionOptions = DEFAULT_CONNECTION, json: bool = False
+) -> None:
     """Delete an unpromoted ensemble. It can be built again from the promoted one.
-
-    If the promoted one has lost records, this can delete their only copy. Check `expunge status` first.
 
     Parameters
     ----------
     name
         Any ensemble but the promoted one.
+    accept_loss
+        Delete it although the promoted ensemble has lost records, of which it may have the only copy.
     json
         Print the result as JSON.
     """
     with open_client(connection) as client:
-        client.delete_ensemble(name)
+        client.delete_ensemble(name, accept_loss=accept_loss)
     print_result(DeletedEnsemble(name), f"Deleted ensemble {name}.", json)

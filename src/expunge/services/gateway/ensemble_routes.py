@@ -42,6 +42,11 @@ class RevisionQuery(Struct):
     revision: QueryInteger | None = None
 
 
+class DeletionQuery(RevisionQuery):
+    # Without it, the deletion is refused while the stores report lost records of the promoted ensemble.
+    accept_loss: bool = False
+
+
 class _StatusFields(Struct):
     ensembles: list[api.EnsembleStatus]
 
@@ -89,7 +94,7 @@ class EnsembleRoutes:
                 "/v1/ensembles/{name}",
                 "admin",
                 self.delete_ensemble,
-                Contract(api.DeletedEnsemble, query=RevisionQuery),
+                Contract(api.DeletedEnsemble, query=DeletionQuery),
             ),
             Endpoint(
                 "DELETE",
@@ -160,15 +165,16 @@ class EnsembleRoutes:
     async def delete_ensemble(self, request: Request) -> Response:
         """Delete an unpromoted ensemble, with its models and its copy of the records."""
         name, revision = request.path_params["name"], await self._fetch_revision(request)
+        query = decode_query(request, DeletionQuery)
         try:
             ensemble = await self._context.fetch_ensemble(name)
         except NotFoundError:
             # The repeat of a deletion succeeds.
             revisions = await self._context.leader.call(protocol.GetEnsembleRevisions())
-            if revisions.by_name.get(name, 0) <= (decode_query(request, RevisionQuery).revision or 0):
+            if revisions.by_name.get(name, 0) <= (query.revision or 0):
                 raise
         else:
-            await self._change_catalog(request, protocol.DeleteEnsemble(ensemble.id, revision))
+            await self._change_catalog(request, protocol.DeleteEnsemble(ensemble.id, revision, query.accept_loss))
         return create_json_response(api.DeletedEnsemble(name))
 
     async def unpin_ensemble(self, request: Request) -> Response:
