@@ -921,6 +921,7 @@ No program can decide these cases. Each entry has the argument.
 - [Without a leader, a restarted predictor waits if the metadata store lacks the active version](bugs/serving-store-lacks-active-version.md)
 - [Without a leader, a worker skipped the only working relay](bugs/serving-worker-skips-relay.md)
 - [One worker's bad link holds back erasures, and drops healthy shards](bugs/serving-workers-outvote-nodes.md)
+- [After one failed DELETE at its start, SIGTERM never stops a node](bugs/sigterm-restarts-node-after-failed-delete.md)
 - [On a slow link, an upload never ends](bugs/slow-link-upload-never-ends.md)
 - [After stale DNS, peers call the wrong node for good](bugs/stale-dns-misroutes-connections.md)
 - [A stalled upload is called invalid](bugs/stalled-upload-called-invalid.md)

@@ -323,17 +323,19 @@ async def _supervise_until_signal(
     supervisor = Supervisor(deployment, launcher)
     next_deployment: Deployment | None = None
     refusal: ExpungeError | None = None
+    # `task.cancelling()` would not do: in Python 3.11, it stays set after a handled failure in a TaskGroup.
+    is_stopping = False
 
     async def follow_peers(check: Callable[[], Awaitable[Deployment | None]]) -> None:
-        nonlocal next_deployment, refusal
+        nonlocal next_deployment, refusal, is_stopping
         try:
             inherited = await check()
         except ExpungeError as error:
             inherited, refusal = None, error
-        if (inherited or refusal) and not task.cancelling():
+        if (inherited or refusal) and not is_stopping:
             if inherited:
                 logger.info("restarting with the cluster's values for the keys that the configuration omits")
-            next_deployment = inherited
+            next_deployment, is_stopping = inherited, True
             task.cancel()
 
     async def supervise_processes() -> None:
@@ -342,12 +344,13 @@ async def _supervise_until_signal(
             await supervisor.maintain_description(on_ready)
 
     def handle_stop_signal() -> None:
-        nonlocal next_deployment
+        nonlocal next_deployment, is_stopping
         next_deployment = None
-        if task.cancelling():
+        if is_stopping:
             supervisor.kill_processes()
         else:
             logger.info("stopping")
+            is_stopping = True
             task.cancel()
 
     task = asyncio.create_task(supervise_processes())
