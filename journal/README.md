@@ -269,6 +269,7 @@ before the split into subpackages.
 - [On Kubernetes, a plug-in that exhausts the memory limit kills its whole node](bugs/helm-plug-in-memory-kills-node.md)
 - [An import can fill the disks before it pauses, and live records are then refused](bugs/import-fills-disks-before-its-pause.md)
 - [The correction of a record that is numbered 0 is refused](bugs/ingest-refuses-correction-of-record-0.md)
+- [A restore that is interrupted after its commit leaves erasures `purged` beside old objects](bugs/interrupted-restore-leaves-purged.md)
 - [At the limit of unpurged erasures, a repeat of a purged list gets 429](bugs/leader-refuses-repeat-of-purged-list.md)
 - [One new machine beside an unmounted archive founds its cluster again](bugs/new-machine-misses-unmounted-archive.md)
 - [Behind nginx, a long request whose second gateway freezes too waits for an hour](bugs/nginx-second-freeze-holds-request.md)

@@ -25,7 +25,7 @@ Rejected: reopening them in the first commit, which would change `purged_at` aft
 ## Cost
 
 After a failed deletion, every purged erasure returns to the control state until the sweep, and gets a new `purged_at`. That was not measured with a large ledger.
-If the restore is killed between its two commits, the erasures stay `purged` until it is repeated.
+[An interruption between the two commits](interrupted-restore-leaves-purged.md) still leaves them `purged`.
 
 ## Tests
 

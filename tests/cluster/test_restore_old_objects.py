@@ -2,6 +2,7 @@
 
 import shutil
 import subprocess
+import sys
 
 import pytest
 
@@ -13,9 +14,21 @@ from tests.support.restores import RECORDS, check_cluster, run_restore, start_wi
 from tests.support.system import compute_expected_digests, create_config, get_settled_digests, get_shard_index
 from tests.support.waiting import WAIT_SECONDS, wait_until
 
+# The command ends where it would record a failed deletion, and stops its processes.
+INTERRUPTED_COMMAND = """
+import sys
+from expunge.cli.main import run_command
+from expunge.errors import UnavailableError
+from expunge.recovery.execution import PlanExecutor
+async def interrupt_restore(*arguments):
+    raise UnavailableError("injected interruption")
+PlanExecutor._reopen_purged_erasures = interrupt_restore
+sys.exit(run_command(sys.argv[1:]))
+"""
 
-def run_restore_process(cluster, *flags):
-    command = [*EXPUNGE_COMMAND, "restore", "--data-directory", cluster.data_directory, *flags]
+
+def run_restore_process(cluster, *flags, program=EXPUNGE_COMMAND):
+    command = [*program, "restore", "--data-directory", cluster.data_directory, *flags]
     return subprocess.run(command, capture_output=True, text=True, check=False)
 
 
@@ -91,7 +104,8 @@ def test_restore_commits_and_names_an_old_object_that_cannot_be_deleted(start_cl
     wait_until(lambda: key not in mock_s3.objects)
 
 
-def test_erasure_is_not_purged_while_a_discarded_object_cannot_be_deleted(start_cluster, mock_s3, tmp_path):
+def return_purged_segments(start_cluster, mock_s3, tmp_path):
+    """Return a stopped cluster with a backup, its purged erasure, and the keys of the segments from before that."""
     cluster = start_with_backup(start_cluster, tmp_path / "backup", format_s3_config(mock_s3.config), node_count=1)
     cluster.stop()
     segments = {key: value for key, value in mock_s3.objects.items() if "-segment" in key}
@@ -101,6 +115,11 @@ def test_erasure_is_not_purged_while_a_discarded_object_cannot_be_deleted(start_
     cluster.stop()
     purged_keys = segments.keys() - mock_s3.objects.keys()
     mock_s3.objects.update({key: segments[key] for key in purged_keys})
+    return cluster, erasure, purged_keys
+
+
+def test_erasure_is_not_purged_while_a_discarded_object_cannot_be_deleted(start_cluster, mock_s3, tmp_path):
+    cluster, erasure, purged_keys = return_purged_segments(start_cluster, mock_s3, tmp_path)
     errors = refuse_deletions(mock_s3, purged_keys)
 
     result = run_restore_process(cluster, "--backup", tmp_path / "backup", "--discard-newer-records")
@@ -131,3 +150,17 @@ def test_discarded_records_of_an_undeletable_object_stay_discarded(start_cluster
     errors.clear()
 
     assert restore_from_disks(cluster)["record_count"] == len(RECORDS)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/interrupted-restore-leaves-purged.md")
+def test_erasure_is_not_purged_after_a_restore_that_ends_between_its_commits(start_cluster, mock_s3, tmp_path):
+    cluster, erasure, purged_keys = return_purged_segments(start_cluster, mock_s3, tmp_path)
+    refuse_deletions(mock_s3, purged_keys)
+    flags = ["--backup", tmp_path / "backup", "--discard-newer-records"]
+    result = run_restore_process(cluster, *flags, program=[sys.executable, "-c", INTERRUPTED_COMMAND])
+    if "injected interruption" not in result.stderr:
+        pytest.fail(f"the restore must be interrupted: {result=}")
+    cluster.start()
+    with cluster.create_client() as client:
+        client.wait_until_settled(WAIT_SECONDS)
+        assert client.get_erasure(erasure.id).state == "retrained"
