@@ -278,7 +278,9 @@ before the split into subpackages.
 - [A restore brings back discarded records that an earlier one could not delete](bugs/restore-revives-discarded-records.md)
 - [A restore that barely passes its space check can run out of space](bugs/restore-space-check-has-no-margin.md)
 - [A service hangs if a new thread dies for lack of memory](bugs/service-hangs-at-thread-start.md)
+- [One input can restart a plug-in on every predictor](bugs/serving-fatal-input-restarts-plug-in.md)
 - [Predictions stop if grantors restart while no leader can commit](bugs/serving-restarted-grantors.md)
+- [A slow prediction request gets 503 under frequent erasures](bugs/serving-slow-request-fails-under-erasures.md)
 - [A single erasure waits for a burst of short lists](bugs/single-erasure-waits-for-short-lists.md)
 - [A stalled gRPC client stops every other client's calls](bugs/stalled-grpc-client-holds-all-reads.md)
 - [A store's crash before an outage of the bucket delays erasures until their deadline](bugs/store-crash-loses-model-copies.md)
@@ -892,7 +894,6 @@ No program can decide these cases. Each entry has the argument.
 - [A connection that a firewall had dropped was never replaced](bugs/serving-dropped-idle-connection.md)
 - [A sum that was copied for a peer stayed in memory if its reply failed](bugs/serving-failed-copy-stays-in-memory.md)
 - [One client's failing inputs delay other predictions by seconds](bugs/serving-failing-inputs-overload.md)
-- [One input can restart a plug-in on every predictor](bugs/serving-fatal-input-restarts-plug-in.md)
 - [In an outage of the bucket, one erasure stops all predictions](bugs/serving-fence-needs-bucket.md)
 - [The vote floor stops predictions after a power loss](bugs/serving-floor-after-power-loss.md)
 - [On starved CPUs, a predictor fell behind while many nodes joined](bugs/serving-growth-under-starvation.md)
@@ -916,7 +917,6 @@ No program can decide these cases. Each entry has the argument.
 - [A series of short lags is reported as a stop of predictions](bugs/serving-short-lags-reported-as-a-stop.md)
 - [Repeated short pauses stop all predictions](bugs/serving-short-pauses-stop-leases.md)
 - [A predictor that has skipped the active version cannot decode it](bugs/serving-skipped-version-omits-voters.md)
-- [A slow prediction request gets 503 under frequent erasures](bugs/serving-slow-request-fails-under-erasures.md)
 - [A predictor logs "an erasure is at its deadline" at a plain start](bugs/serving-start-logs-a-deadline.md)
 - [Without a leader, a restarted predictor may not start serving](bugs/serving-start-without-leader.md)
 - [Without a leader, a restarted predictor waits if the metadata store lacks the active version](bugs/serving-store-lacks-active-version.md)

@@ -28,6 +28,7 @@ A copy of a running cluster, after which the archive gets no write, remains unde
 ## Cost
 
 A start from rest takes one more write, listing and deletion in the archive. Each reading of the archive's position has one more listing, concurrent with another. A failover writes nothing.
+Each repeated start reserves 10 million versions, so an archive that refused only this write would use up an epoch in about three days.
 
 ## Tests
 

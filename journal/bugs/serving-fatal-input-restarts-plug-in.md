@@ -2,7 +2,7 @@
 
 An input that crashes or hangs a plug-in failed its whole batch with 503. The SDK sends it to the other predictors, and each refuses requests until a new process runs (P4).
 
-Status: fixed for the batch, and open for the requests that arrive during the start.
+Status: open for the requests that arrive during the start, and fixed for the batch.
 
 ## Found by
 

@@ -3,7 +3,7 @@
 A request that still runs about 3 s after an erasure starts again on the new version, and gets 503 the third time. It takes a slow model
 and many inputs, or a short `lease_seconds`. Smaller requests succeed.
 
-Status: fixed for a plug-in that is called once for each voter while few records arrive, and open otherwise.
+Status: open, except for a plug-in that is called once for each voter while few records arrive.
 
 ## Found by
 

@@ -24,7 +24,8 @@ It ran no campaign, no benchmark and no cluster, so a verdict without a mutation
 | The simulation's I6 | As strict in effect | It still reads a promise from the product's `Lease`, but each answer is checked too, and `promise_ignored` is a planted bug. |
 
 After this review, another model [restored 0.7.0's decisions in both clients of the benchmarks](../bugs/benchmark-clients-avoid-slow-servers.md), [ran the five seeds, and compared the CPU priorities](unexamined-limits.md).
-The verdicts above precede that work, and do not cover it.
+The verdicts above precede that work. A third model then found both clients at least as strict toward the servers as 0.7.0's: the gateway client is that release's file, and its ten tests of the generator pass.
+One leniency remains: a stall in the generator's own output no longer counts. The fault tests' CPU priority is unchanged, and so still more lenient.
 
 ## Made strict again
 
