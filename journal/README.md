@@ -676,6 +676,7 @@ No program can decide these cases. Each entry has the argument.
 - [A PyTorch module on two threads failed every audit](bugs/models-torch-threads-fail-audits.md)
 - [After `ensemble unpin`, a plug-in that has failed its checks is served, and the cluster is `healthy`](bugs/models-unpin-forgets-failed-checks.md)
 - [After `ensemble unpin` of a rejected plug-in, its old file stays pinned](bugs/models-unpin-keeps-old-file-digests.md)
+- [A job directly after `ensemble unpin` pins a file that has been replaced](bugs/models-unpin-race-pins-old-file.md)
 - [A view of a module's buffer keeps the first voter's values](bugs/models-view-of-buffer-goes-stale.md)
 - [A new objects directory vacates a member's seat, and predictions stop](bugs/new-objects-directory-vacates-seat.md)
 - [Behind nginx, `predict` and `evaluate` could not reach a predictor](bugs/nginx-commands-cannot-predict.md)

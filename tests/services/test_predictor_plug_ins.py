@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from expunge import protocol
 from expunge.config import EnsembleConfig, ModelConfig
 from expunge.models.base import TextsWithFeatures, count_inputs, pack_texts, select_inputs, unpack_texts
+from expunge.models.fingerprints import compute_file_digests
 from expunge.models.pins import add_pin
 from expunge.services.plug_ins import serving_process
 from expunge.services.plug_ins.serving_messages import decode_inputs, encode_inputs
@@ -434,6 +435,27 @@ async def test_rejected_version_without_a_pin_is_applied_and_not_scored(tmp_path
         assert not any(isinstance(request, protocol.PinModel) for request in plane.requests)
         plane.catalog = pinned_catalog
         assert await wait_for_scores(running, min_version=plane.commit_version({})) == scores
+
+
+class DeclaredFileModel(CommandedModel):
+    def __init__(self, specification):
+        super().__init__(specification)
+        self.model_files = {"base": self.directory / "base"}
+
+
+async def test_predictor_proposes_the_current_file_after_an_unpin(tmp_path):
+    (tmp_path / "base").write_text("1")
+    async with start_predictor(tmp_path, create_plug_in_config(tmp_path, model_class=DeclaredFileModel)) as running:
+        plane = running.plane
+        await wait_for_scores(running)
+        (tmp_path / "base").write_text("2")
+        ensemble = replace(plane.catalog.ensembles[0], training_pin=None, serving_pin=None)
+        plane.catalog = replace(plane.catalog, ensembles=(ensemble,))
+        plane.requests.clear()
+        plane.commit_version({})
+        await wait_until(lambda: any(isinstance(request, protocol.PinModel) for request in plane.requests))
+        proposal = next(request for request in plane.requests if isinstance(request, protocol.PinModel))
+        assert proposal.fingerprint.file_digests == compute_file_digests(DeclaredFileModel(ensemble.specification))
 
 
 def test_inputs_reach_the_process_unchanged():

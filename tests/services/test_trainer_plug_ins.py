@@ -18,7 +18,7 @@ from msgspec.structs import replace
 from expunge.catalog import EnsembleDefinition
 from expunge.config import ModelConfig
 from expunge.errors import InvalidInputError
-from expunge.models.fingerprints import compute_fingerprint
+from expunge.models.fingerprints import compute_file_digests, compute_fingerprint
 from expunge.models.logistic import LogisticModel
 from expunge.protocol import MAX_ENDING_JOBS, FailJob, FinishShardJob
 from expunge.services.trainer import plug_in_runner, server
@@ -357,3 +357,26 @@ async def test_no_shared_buffer_outlasts_its_job(request, is_cancelled):
             may_write.set()
             assert isinstance(await cluster.reports.get(), FinishShardJob)
         assert list_shared_buffers() == []
+
+
+@pytest.mark.parametrize("new_text", ["1", "2"])
+async def test_job_after_an_unpin_pins_the_current_file(tmp_path, new_text):
+    (path := tmp_path / "base").write_text("1")
+    specification = replace(ONE_SHARD, model=ModelConfig(f"{__name__}:DeclaredFileModel", {"path": str(path)}))
+    async with run_trainer() as cluster:
+        await cluster.assign_jobs(create_job(cluster, 1, specification))
+        assert isinstance(await cluster.reports.get(), FinishShardJob)
+        path.write_text(new_text)
+        cluster.ensembles[1] = replace(cluster.ensembles[1], training_pin=None)
+        await cluster.assign_jobs(create_job(cluster, 1, specification))
+        report = await cluster.reports.get()
+        assert cluster.ensembles[1].training_pin.file_digests == compute_file_digests(DeclaredFileModel(specification))
+        assert isinstance(report, FinishShardJob)
+        assert len(set(path.with_name("pids").read_text().split()) - {str(os.getpid())}) == int(new_text)
+
+
+class DeclaredFileModel(ByteModel):
+    def __init__(self, specification):
+        self.model_files = {"base": Path(specification.model.options["path"])}
+        with self.model_files["base"].with_name("pids").open("a") as file:
+            print(os.getpid(), file=file)

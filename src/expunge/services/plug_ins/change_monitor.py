@@ -73,6 +73,10 @@ class ChangeMonitor:
         except ExpungeError as error:
             self._report_change(str(error))
 
+    def verify_files(self) -> None:
+        """Raise ModelChangedError if a declared file differs from the fingerprint, even if no call uses it."""
+        self._compare_digests("an entry of model_files has changed since the plug-in was loaded")
+
     def _examine_files(self) -> object:
         """Return the statuses of the declared files. Unless one is new, this takes a microsecond for each file."""
         if self._change:
@@ -97,14 +101,16 @@ class ChangeMonitor:
             if has_read := bool(self._paths) and _count_reads() > read_count + 1:
                 self._compare_digests()
 
-    def _compare_digests(self) -> None:
+    def _compare_digests(
+        self, change: str = "an entry of model_files has changed while the plug-in maps or reads it"
+    ) -> None:
         if (statuses := read_file_statuses(self._paths)) == self._matching_statuses:
             return
         with contextlib.suppress(OSError, ExpungeError):
             if compute_file_digests(self._model) == self.fingerprint.file_digests:
                 self._matching_statuses = statuses
                 return
-        self._report_change("an entry of model_files has changed while the plug-in maps or reads it")
+        self._report_change(change)
 
     def _compare_probes(self) -> None:
         with self._watch_reads():

@@ -46,6 +46,9 @@ class LoadedPlugIn:
 
     def answer_request(self, request: list[Any], payload: memoryview) -> Reply:
         state = self._state
+        if request == ["has_changed_files"]:  # This request starts no job.
+            self._verify_idle_change()
+            return self._has_changed_files(), []
         if not self._has_started_job:
             self._has_started_job = True
             self._verify_idle_change()
@@ -89,10 +92,12 @@ class LoadedPlugIn:
 
     def _verify_model(self) -> None:
         """A plug-in may map its files, or read them in each call, and a file may be restored before the job ends."""
-        has_other_files = self._read_file_statuses() != self._file_statuses
-        if has_other_files or self.fingerprint.probe_logits not in (b"", self._probe.compute_logits()):
+        if self._has_changed_files() or self.fingerprint.probe_logits not in (b"", self._probe.compute_logits()):
             raise InvalidInputError("the plug-in's files or probe logits have changed since its process started")
         check_constants(self.model)
+
+    def _has_changed_files(self) -> bool:
+        return self._read_file_statuses() != self._file_statuses
 
     def _read_file_statuses(self) -> object:
         return read_file_statuses(list_model_files(self.model))

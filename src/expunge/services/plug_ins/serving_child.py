@@ -84,6 +84,8 @@ class ServedPlugIn:
                 gc.collect()  # A plug-in's reference cycles may hold the weights too (P8).
             case ["verify_model"]:
                 self._monitor.verify_model()
+            case ["verify_files"]:
+                self._monitor.verify_files()
             case ["ping"]:
                 pass
             case _:

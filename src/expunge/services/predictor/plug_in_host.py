@@ -171,6 +171,8 @@ class PlugInHost:
         if pin_error := find_pin_error(definition, "serving", fingerprint):
             raise InvalidInputError(pin_error)
         if add_pin(definition, "serving", fingerprint) != definition:
+            if definition.serving_pin is None:  # No later process would match a pin of files that have changed.
+                await started.process.run_in_thread(started.process.call_plug_in, "verify_files")
             with contextlib.suppress(ExpungeError):
                 await self._leader.call(PinModel(definition.id, "serving", fingerprint))
             if definition.serving_pin is not None:  # A leader of the previous release may never complete it.

@@ -87,6 +87,7 @@ class PlugInRunner:
 
     async def propose_pin(self, ensemble: EnsembleDefinition) -> tuple[PlugInProcess, LoadedModel, EnsembleDefinition]:
         """Return a process with the version of `ensemble`, and the definition once its fingerprint is reported."""
+        await self._restart_outdated_process(ensemble)
         if (
             self._load.done()
             and not self._process.is_running()
@@ -99,6 +100,13 @@ class PlugInRunner:
         if add_pin(ensemble, "training", model.fingerprint) != ensemble:
             ensemble = await self._leader.call(PinModel(ensemble.id, "training", model.fingerprint))
         return process, model, ensemble
+
+    async def _restart_outdated_process(self, ensemble: EnsembleDefinition) -> None:
+        """A process whose declared files have changed must set no pin, since no later process would match it."""
+        process = self._process
+        is_loaded = self._load.done() and process.is_running()
+        if ensemble.training_pin is None and is_loaded and await process.call_in_thread("has_changed_files"):
+            self.restart_process(process)
 
     def _create_process(self) -> None:
         self._process = PlugInProcess()
