@@ -263,6 +263,7 @@ before the split into subpackages.
 
 - [A backup from before a retrain identifies the erased user](bugs/backup-identifies-untrained-erasure.md)
 - [A dead letter keeps its user's data after the erasure](bugs/dead-letters-keep-erased-data.md)
+- [`ensemble delete` deletes the only copy of records that the promoted ensemble has lost](bugs/ensemble-delete-ignores-promoted-loss.md)
 - [Erased users outlast `--keep-days` while backups fail](bugs/failing-backups-keep-erased-users.md)
 - [Repeated failovers during a wave keep a build from starting](bugs/failovers-in-a-wave-starve-a-build.md)
 - [A frozen reader of a very large export gives other exports 429](bugs/frozen-export-reader-blocks-exports.md)
@@ -391,7 +392,6 @@ No program can decide these cases. Each entry has the argument.
 - [`drain` exits 0 while no remaining node has the pretrained base](bugs/drain-leaves-no-copy-of-base.md)
 - [Empty disks forget that the previous archive awaits its pointer](bugs/empty-disks-forget-awaited-pointer.md)
 - [An empty volume starts beside its running original](bugs/empty-volume-skips-clone-check.md)
-- [`ensemble delete` deletes the only copy of records that the promoted ensemble has lost](bugs/ensemble-delete-ignores-promoted-loss.md)
 - [A new ensemble reuses the id of unread records](bugs/ensemble-reuses-id-of-unread-data.md)
 - [`audit --ensemble` passes a build that has no model](bugs/ensembles-audit-passes-empty-build.md)
 - [`ensemble create` accepts a changed file for an existing name](bugs/ensembles-create-accepts-changed-file.md)

@@ -1,6 +1,6 @@
 # `ensemble delete` deletes the only copy of records that the promoted ensemble has lost
 
-Status: fixed.
+Status: open while the loss is not reported, as after a restart, and fixed otherwise.
 
 ## Found by
 
@@ -20,7 +20,12 @@ Only [the automatic rebuild](rebuild-deletes-only-copy.md) considers a reported 
 The leader refuses the deletion while a store reports a loss in the promoted ensemble, unless the operator declares `--accept-loss`.
 A refusal without that flag was rejected. If both ensembles have lost a segment and there is no backup, only the deletion lets purges finish.
 
-A loss that no read or scrub has found yet is not reported, and so refuses nothing.
+## What remains
+
+A loss that no read or scrub has found yet refuses nothing, and a store keeps its findings only in memory. The independent, model-run test of the fix restarted all nodes and repeated the command at once:
+it exited 0 in two of two runs, and 52 of 200 users lost their last copy. The window was 1 to 2 s with deleted files. With damaged ones it lasts until the scrub reaches them again. A failover alone does not open it.
+
+The deletion could first read every promoted record, as the automatic rebuild does. That was not tried, and would make each deletion as slow as a build.
 
 ## Cost
 
@@ -30,3 +35,4 @@ One appended field. A gateway of 0.8.0 refuses the parameter, and a leader of 0.
 
 - `tests/control/status/test_promoted_loss.py::test_deletion_keeps_the_only_copy_of_lost_records`
 - `tests/control/status/test_promoted_loss.py::test_deletion_succeeds_with_an_accepted_loss_or_only_its_own`
+- `tests/control/status/test_promoted_loss.py::test_deletion_keeps_the_only_copy_after_the_stores_have_restarted`, which is expected to fail

@@ -236,7 +236,7 @@ class AdministrationClient:
         await self._gateways.call_long_running(request)
 
     async def delete_ensemble(self, name: str, *, accept_loss: bool = False) -> None:
-        """Delete an unpromoted ensemble. While the promoted one has lost records, this needs `accept_loss`."""
+        """Delete an unpromoted ensemble. A reported loss in the promoted one requires `accept_loss`."""
         path = await self._add_revision(get_ensemble_path(name)) + ("&accept_loss=true" if accept_loss else "")
         await self._gateways.call_long_running(HttpRequest("DELETE", path))
 

@@ -1,5 +1,7 @@
 """An unpromoted ensemble may have the only copy of the records that the promoted one has lost."""
 
+import contextlib
+
 import pytest
 from msgspec.structs import replace
 
@@ -67,3 +69,13 @@ def test_deletion_succeeds_with_an_accepted_loss_or_only_its_own(lost_key, accep
     report_loss(driver, lost_key)
     driver.run_iteration(DeleteEnsemble(1, accepts_loss=accepts_loss))
     assert len(driver.machine.shards.catalog.ensembles) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/ensemble-delete-ignores-promoted-loss.md")
+def test_deletion_keeps_the_only_copy_after_the_stores_have_restarted():
+    driver = create_driver()
+    report_loss(driver, PROMOTED_KEY)
+    report_loss(driver)  # A restarted store reports no loss until it has read the object again.
+    with contextlib.suppress(ConflictError):
+        driver.run_iteration(DeleteEnsemble(1))
+    assert len(driver.machine.shards.catalog.ensembles) == 2
