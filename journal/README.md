@@ -272,6 +272,7 @@ before the split into subpackages.
 - [The correction of a record that is numbered 0 is refused](bugs/ingest-refuses-correction-of-record-0.md)
 - [A restore that is interrupted after its commit leaves erasures `purged` beside old objects](bugs/interrupted-restore-leaves-purged.md)
 - [At the limit of unpurged erasures, a repeat of a purged list gets 429](bugs/leader-refuses-repeat-of-purged-list.md)
+- [A job directly after `ensemble unpin` pins a file that has been replaced](bugs/models-unpin-race-pins-old-file.md)
 - [One new machine beside an unmounted archive founds its cluster again](bugs/new-machine-misses-unmounted-archive.md)
 - [Behind nginx, a long request whose second gateway freezes too waits for an hour](bugs/nginx-second-freeze-holds-request.md)
 - [A plug-in's undeclared file changes, and one version gives two scores](bugs/plug-in-undeclared-file-changes-scores.md)
@@ -282,6 +283,7 @@ before the split into subpackages.
 - [One input can restart a plug-in on every predictor](bugs/serving-fatal-input-restarts-plug-in.md)
 - [Predictions stop if grantors restart while no leader can commit](bugs/serving-restarted-grantors.md)
 - [A slow prediction request gets 503 under frequent erasures](bugs/serving-slow-request-fails-under-erasures.md)
+- [After one failed DELETE at its start, SIGTERM never stops a node](bugs/sigterm-restarts-node-after-failed-delete.md)
 - [A single erasure waits for a burst of short lists](bugs/single-erasure-waits-for-short-lists.md)
 - [A stalled gRPC client stops every other client's calls](bugs/stalled-grpc-client-holds-all-reads.md)
 - [A store's crash before an outage of the bucket delays erasures until their deadline](bugs/store-crash-loses-model-copies.md)
@@ -676,7 +678,6 @@ No program can decide these cases. Each entry has the argument.
 - [A PyTorch module on two threads failed every audit](bugs/models-torch-threads-fail-audits.md)
 - [After `ensemble unpin`, a plug-in that has failed its checks is served, and the cluster is `healthy`](bugs/models-unpin-forgets-failed-checks.md)
 - [After `ensemble unpin` of a rejected plug-in, its old file stays pinned](bugs/models-unpin-keeps-old-file-digests.md)
-- [A job directly after `ensemble unpin` pins a file that has been replaced](bugs/models-unpin-race-pins-old-file.md)
 - [A view of a module's buffer keeps the first voter's values](bugs/models-view-of-buffer-goes-stale.md)
 - [A new objects directory vacates a member's seat, and predictions stop](bugs/new-objects-directory-vacates-seat.md)
 - [Behind nginx, `predict` and `evaluate` could not reach a predictor](bugs/nginx-commands-cannot-predict.md)
@@ -923,7 +924,6 @@ No program can decide these cases. Each entry has the argument.
 - [Without a leader, a restarted predictor waits if the metadata store lacks the active version](bugs/serving-store-lacks-active-version.md)
 - [Without a leader, a worker skipped the only working relay](bugs/serving-worker-skips-relay.md)
 - [One worker's bad link holds back erasures, and drops healthy shards](bugs/serving-workers-outvote-nodes.md)
-- [After one failed DELETE at its start, SIGTERM never stops a node](bugs/sigterm-restarts-node-after-failed-delete.md)
 - [On a slow link, an upload never ends](bugs/slow-link-upload-never-ends.md)
 - [After stale DNS, peers call the wrong node for good](bugs/stale-dns-misroutes-connections.md)
 - [A stalled upload is called invalid](bugs/stalled-upload-called-invalid.md)

@@ -1,6 +1,6 @@
 # A job directly after `ensemble unpin` pins a file that has been replaced
 
-Status: fixed.
+Status: open for a file that is added to a declared directory, and fixed otherwise.
 
 ## Found by
 
@@ -22,6 +22,11 @@ While a role has no pin, a loaded process compares its declared files with its f
 
 The comparison does not cover undeclared files, or a file that changes after it, such as during the conformance checks. A second unpin repairs those.
 
+## What remains
+
+The independent, model-run test of the fix added a file to a declared directory. In two of two runs, the running predictors pinned the old digest at every unpin, so every train job failed and an erasure was not purged.
+A predictor's `ChangeMonitor` lists the directory only at its start. Listing it again in `verify_files` should fix that, and has not been tried.
+
 ## Cost
 
 One call to the plug-in's process while there is no pin. It computes digests only if a file's status has changed. No message between nodes or stored format changes.
@@ -29,4 +34,4 @@ One call to the plug-in's process while there is no pin. It computes digests onl
 ## Tests
 
 - `tests/services/test_trainer_plug_ins.py::test_job_after_an_unpin_pins_the_current_file`
-- `tests/services/test_predictor_plug_ins.py::test_predictor_proposes_the_current_file_after_an_unpin`
+- `tests/services/test_predictor_plug_ins.py::test_predictor_proposes_the_current_file_after_an_unpin`, whose case with an added file is expected to fail

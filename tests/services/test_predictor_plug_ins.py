@@ -443,12 +443,21 @@ class DeclaredFileModel(CommandedModel):
         self.model_files = {"base": self.directory / "base"}
 
 
-async def test_predictor_proposes_the_current_file_after_an_unpin(tmp_path):
-    (tmp_path / "base").write_text("1")
+ADDED_FILE_MARK = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/models-unpin-race-pins-old-file.md"
+)
+
+
+@pytest.mark.parametrize(
+    ("old_name", "new_name"), [("base", "base"), pytest.param("base/old", "base/new", marks=ADDED_FILE_MARK)]
+)
+async def test_predictor_proposes_the_current_file_after_an_unpin(tmp_path, old_name, new_name):
+    (tmp_path / old_name).parent.mkdir(exist_ok=True)
+    (tmp_path / old_name).write_text("1")
     async with start_predictor(tmp_path, create_plug_in_config(tmp_path, model_class=DeclaredFileModel)) as running:
         plane = running.plane
         await wait_for_scores(running)
-        (tmp_path / "base").write_text("2")
+        (tmp_path / new_name).write_text("2")
         ensemble = replace(plane.catalog.ensembles[0], training_pin=None, serving_pin=None)
         plane.catalog = replace(plane.catalog, ensembles=(ensemble,))
         plane.requests.clear()
