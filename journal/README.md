@@ -258,6 +258,7 @@ before the split into subpackages.
 - [Experiments on the limits that nobody had examined](decisions/unexamined-limits.md)
 - [Faults at scale before the release](decisions/scale-check-0.9.0.md)
 - [What the fixes of 0.9.0 cost on the medium profile](decisions/cost-of-fixes-0.9.0.md)
+- [The release check of 0.9.0](decisions/release-check-0.9.0.md)
 
 ## Open bugs
 
